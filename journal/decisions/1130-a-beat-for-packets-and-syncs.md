@@ -51,6 +51,21 @@ What the measured row had was the order within one node: a write 0.7 ms after th
 
 **Loopback shows none of this.** With three nodes on 8 cores, one night each made 9,500 and 7,400 hops/s before, 9,400 with the gaps, and 8,900 with rounds of 2 ms.
 
+## What it costs elsewhere
+
+These compare the code that we kept, with [1131](1131-fewer-packets-and-hand-overs.md) and [1132](1132-a-near-peer-that-seemed-far.md), against the code before. They ran in turn on loopback, on 8 cores of a machine whose load was 80 to 150, so they can show only large differences. No night had a violation.
+
+| | before | after |
+|---|---|---|
+| a lone agent's hop, median, ms | 4.4 · 3.8 · 3.6 · 3.6 · 2.8 | 10.1 · 3.5 · 2.9 · 4.2 · 3.4 |
+| the plain night, hops/s | 11,200 · 15,400 · 16,900 | 14,100 · 15,100 · 14,900 |
+| `--shape records` | 9,600 | 8,900 |
+| 16 nodes | 14,800 | 20,000 |
+| money visits on 4 nodes, with a kill every 8 s | 5,750 · 5,970 | 6,250 · 5,940 |
+| its p99 at the busiest depot, of reads; of writes, ms | 102 · 105; 110 · 141 | 86 · 91; 87 · 105 |
+
+**Unexplained:** an earlier and longer night with such kills, after the changes, made only 1,230 hops/s and had a hop of 27 s. The machine was at its busiest then, and that night has no control. Nothing ran on one machine of 32 cores.
+
 ## Where a commit's time goes
 
 We timed the stages in two more windows, with the old pace. These are means, in ms.
