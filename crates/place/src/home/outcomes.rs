@@ -63,6 +63,12 @@ impl Value for Filed {
     fn memory_bytes(&self) -> usize {
         outcome_bytes(&self.outcome)
     }
+
+    fn is_same(&self, other: &Filed) -> bool {
+        let Filed { outcome, states_bytes, checksum } = other;
+        (self.states_bytes, self.checksum) == (*states_bytes, *checksum)
+            && (Arc::ptr_eq(&self.outcome, outcome) || self.outcome == *outcome)
+    }
 }
 
 impl Value for States {

@@ -144,15 +144,17 @@ impl<K: Key, V: Value> Beneath<K, V> {
         self.busy.get(key).map_or(0, |bytes| bytes - TOUCH_BYTES_MAX)
     }
 
-    /// Notes that a value was in use before this base was made.
-    pub fn note_use(&mut self, key: &K, value: &V) {
-        if value.memory_bytes() > TOUCH_BYTES_MAX {
-            self.busy.insert(key.clone(), value.memory_bytes());
+    /// Notes that a value of this size was in use before this base was made.
+    pub fn note_use(&mut self, key: &K, bytes: usize) {
+        if bytes > TOUCH_BYTES_MAX {
+            self.busy.insert(key.clone(), bytes);
         }
     }
 
     pub fn note_reads_of(&mut self, earlier: &mut Self) {
-        earlier.cache.values.as_mut().iter().for_each(|(key, value)| self.note_use(key, value));
+        for (key, value) in earlier.cache.values.as_mut().iter() {
+            self.note_use(key, value.memory_bytes());
+        }
     }
 
     /// The base's entries whose keys begin with `head`, removed ones included, with their values still encoded.

@@ -7,7 +7,7 @@ use std::any::Any;
 use std::sync::Arc;
 
 use super::beneath::{Beneath, Rest, dropped_head};
-use super::{ENTRY_BYTES, Entry, Map, Value};
+use super::{ENTRY_BYTES, Entry, Map, Value, saturate};
 use crate::common::encoding::Malformed;
 use crate::store::base::{Base, Setter};
 use crate::store::collection::{Collection, Weight, encode_value};
@@ -24,8 +24,8 @@ impl<K: Key, V: Value> Collection for Map<K, V> {
             assert_eq!(beneath.prefix, prefix, "a map has moved to other keys");
             beneath.removed.iter().for_each(|key| set(&encode_key(&prefix, key), None));
         }
-        for (key, Entry { value, .. }) in &self.changed {
-            set(&encode_key(&prefix, key), Some(&encode_value(value, value.memory_bytes())));
+        for (key, Entry { value, bytes, .. }) in &self.changed {
+            set(&encode_key(&prefix, key), Some(&encode_value(value, *bytes as usize)));
         }
     }
 
@@ -60,22 +60,29 @@ impl<K: Key, V: Value> Collection for Map<K, V> {
             beneath.note_reads_of(&mut earlier);
             beneath.removed.extend(earlier.removed.into_iter().filter(|key| !was_deleted(key)));
         }
+        // Both overlays are in order, so one pass through them finds what they have in common.
+        let (mut kept, mut own) = (Vec::new(), self.changed.iter().peekable());
+        let keep_unflushed = |(key, entry): (&K, &Entry<V>)| {
+            let is_stored = entry.is_stored && !was_deleted(key);
+            (key.clone(), Entry { is_stored, ..entry.clone() })
+        };
         for (key, flushed) in &copy.changed {
-            beneath.note_use(key, &flushed.value);
-            // It was removed during the flush, when the base may not have had it yet.
-            if !self.changed.contains_key(key) {
-                beneath.removed.insert(key.clone());
+            beneath.note_use(key, flushed.bytes as usize);
+            kept.extend(std::iter::from_fn(|| own.next_if(|it| it.0 < key)).map(keep_unflushed));
+            match own.next_if(|it| it.0 == key) {
+                Some((_, it)) if it.value.is_same(&flushed.value) => {}
+                Some((_, it)) => kept.push((key.clone(), Entry { is_stored: true, ..it.clone() })),
+                // It was removed during the flush, when the base may not have had it yet.
+                None => _ = beneath.removed.insert(key.clone()),
             }
         }
-        (self.beneath, self.weight) = (Some(beneath), Default::default());
-        for (key, Entry { value, is_stored, .. }) in &std::mem::take(&mut self.changed) {
-            let is_stored = match copy.changed.get(key) {
-                Some(flushed) if flushed.value.is_same(value) => continue,
-                Some(_) => true,
-                None => *is_stored && !was_deleted(key),
-            };
-            self.put(key.clone(), value.clone(), is_stored);
+        kept.extend(own.map(keep_unflushed));
+        self.weight = Weight::default();
+        for (key, entry) in &mut kept {
+            entry.excused_bytes = saturate(beneath.excused_bytes(key));
+            self.weight += entry.weight();
         }
+        (self.changed, self.beneath) = (kept.into_iter().collect(), Some(beneath));
     }
 }
 

@@ -74,8 +74,14 @@ struct Entry<V> {
     value: V,
     /// Whether it hides a value in the base.
     is_stored: bool,
+    /// Its [`Value::memory_bytes`]. To ask again would read memory that has usually left the CPU's caches.
+    bytes: u32,
     /// How much of its size does not make a flush due.
-    excused_bytes: usize,
+    excused_bytes: u32,
+}
+
+fn saturate(bytes: usize) -> u32 {
+    bytes.try_into().unwrap_or(u32::MAX)
 }
 
 fn weigh(bytes: usize, excused: usize) -> Weight {
@@ -85,9 +91,9 @@ fn weigh(bytes: usize, excused: usize) -> Weight {
     }
 }
 
-impl<V: Value> Entry<V> {
+impl<V> Entry<V> {
     fn weight(&self) -> Weight {
-        weigh(self.value.memory_bytes(), self.excused_bytes)
+        weigh(self.bytes as usize, self.excused_bytes as usize)
     }
 }
 
@@ -144,7 +150,8 @@ impl<K: Key, V: Value> Map<K, V> {
 
     fn put(&mut self, key: K, value: V, is_stored: bool) {
         let excused_bytes = self.beneath.as_ref().map_or(0, |it| it.excused_bytes(&key));
-        let entry = Entry { value, is_stored, excused_bytes };
+        let (bytes, excused_bytes) = (saturate(value.memory_bytes()), saturate(excused_bytes));
+        let entry = Entry { value, is_stored, bytes, excused_bytes };
         self.weight += entry.weight();
         assert!(self.changed.insert(key, entry).is_none(), "a new key is in the map already");
     }
@@ -178,6 +185,7 @@ impl<K: Key, V: Value> Map<K, V> {
         let entry = self.changed.get_mut(key)?;
         self.weight -= entry.weight();
         let result = change(&mut entry.value);
+        entry.bytes = saturate(entry.value.memory_bytes());
         self.weight += entry.weight();
         Some(result)
     }
