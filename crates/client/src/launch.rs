@@ -6,10 +6,15 @@
 //! launch normally waits in its registrar's queue. It moves to its home's queue while the home is
 //! what delays it.
 //!
-//! Each queue has at most one request in flight, and a launch that fails returns to the front of a
-//! queue. The *window* bounds the launches that have been read but not acknowledged: when it is
+//! A queue sends its next request when the last has been answered, or a little sooner if all goes
+//! well and many launches wait. A launch that fails returns to the front of a queue.
+//!
+//! The *window* bounds the launches that have been read but not acknowledged: when it is
 //! full, no more input is read. The queue of an unreachable place is *parked*, which means that it
 //! counts against a much larger bound instead, so that launches at other places can continue.
+//!
+//! A launch costs its home less if it shares a record with many others. So what the registrars cannot
+//! take yet waits in a [`Rota`], from which they all get the launches of one home at the same time.
 //!
 //! Requests can overtake each other. So a launch whose id is already in the window waits for the
 //! verdict on the earlier one, and shares that verdict if it is the same launch. This ensures that the
@@ -34,6 +39,7 @@ use crate::api::{
 use crate::due_queue::{DuePlaces, DueQueue, Outlet, produce};
 use crate::launcher::LauncherReporter;
 use crate::request::{Request, RetryReason};
+use crate::rota::Rota;
 use crate::route::time_to_store;
 use crate::{Client, Error, Program, Result};
 
@@ -48,6 +54,8 @@ const REQUEST_MAX: usize = 2048;
 const REQUEST_BYTES_MAX: usize = 2 << 20;
 /// The smallest quota: a request to a busy place may still carry this many launches.
 const QUOTA_MIN: usize = 8;
+/// For so many launches, a queue does not wait for the last verdicts on its request.
+const EARLY_REQUEST_MIN: usize = REQUEST_MAX / 4;
 const GATHER_PAUSE: Duration = Duration::from_millis(4);
 
 /// A launch that is durable.
@@ -106,6 +114,8 @@ struct Window {
     launch_sender: LaunchSender,
     due_queue: DueQueue<Role>,
     queues: BTreeMap<Role, Queue>,
+    /// By home: the launches that are in no queue yet.
+    rota: Rota<Pending>,
     /// For each id in the window, the later lines that have it too.
     repeats: HashMap<String, Vec<Pending>>,
     /// The ids of the lines that differed from the first launch with their id.
@@ -126,10 +136,12 @@ struct Queue {
     waiting: VecDeque<Pending>,
     /// Whether this queue is on the due queue, or has a request in flight.
     is_active: bool,
-    /// How many launches of the request in flight have no verdict yet.
+    /// Whether it has joined the due queue before its request in flight had ended.
+    is_due_early: bool,
+    /// How many of the launches in flight have no verdict yet.
     out: usize,
-    /// Why some launches of that request must be sent again.
-    retry_reason: Option<RetryReason>,
+    /// Why some launches that were in flight must be sent again, and the node that they had been sent to.
+    retry_reason: Option<(NodeId, RetryReason)>,
     accepted: usize,
     /// The most launches that the next request may carry. After a failed attempt it is twice the
     /// number that the last request got accepted, so that little is sent in vain to a busy place.
@@ -189,6 +201,7 @@ impl Client {
             launch_sender: LaunchSender { client, program, batch, terms, reporter, news },
             due_queue: DueQueue::new(self, GATHER_PAUSE),
             queues: BTreeMap::new(),
+            rota: Rota::new(),
             repeats: HashMap::new(),
             conflicts: Vec::new(),
             refused: Vec::new(),
@@ -224,6 +237,7 @@ impl Window {
             if let Some(ending) = ending.take_if(|_| self.held.count == 0) {
                 return ending.and(self.report_refused()).and(self.report_conflicts());
             }
+            self.feed_registrars();
             let has_room = self.has_room();
             tokio::select! {
                 biased;
@@ -238,7 +252,9 @@ impl Window {
                 }
                 () = &mut closed => return Err(Problem::launcher_closed().into()),
                 due_by_node = self.due_queue.next() => {
-                    due_by_node.into_iter().for_each(|(node, due_places)| self.dispatch(node, due_places));
+                    for (node, due_places) in due_by_node {
+                        self.dispatch(node, due_places)?;
+                    }
                 }
                 launch = input.next(), if has_room && ending.is_none() => match launch {
                     Some(launch) => ending = self.admit(launch).await.err().map(Err),
@@ -269,9 +285,25 @@ impl Window {
             repeats.push(pending);
         } else {
             self.repeats.insert(pending.launch.id.clone(), Vec::new());
-            self.enqueue(self.queue_for(&pending), pending);
+            self.rota.push(home, pending);
         }
         Ok(())
+    }
+
+    fn feed_registrars(&mut self) {
+        while !self.rota.is_empty() && self.can_registrars_take_more() {
+            for pending in self.rota.pop() {
+                self.enqueue(self.queue_for(&pending), pending);
+            }
+        }
+    }
+
+    /// They can until they have a full request each, on average. One that is in trouble does not count, because it
+    /// must not hold up the others. If there are many, the window is full first, so a few stand for all.
+    fn can_registrars_take_more(&self) -> bool {
+        let some = self.queues.range(..Role::Home(PlaceId(0))).take(WINDOW_MAX / REQUEST_MAX);
+        let well = some.map(|(_, queue)| queue).filter(|queue| queue.is_well());
+        well.map(|queue| REQUEST_MAX as isize - queue.size.count as isize).sum::<isize>() >= 0
     }
 
     fn queue_for(&self, pending: &Pending) -> Role {
@@ -290,9 +322,17 @@ impl Window {
         }
     }
 
-    fn dispatch(&mut self, node: NodeId, due_places: DuePlaces<Role>) {
+    fn dispatch(&mut self, node: NodeId, due_places: DuePlaces<Role>) -> Result<()> {
         let (mut request, mut size) = (Vec::new(), Size::default());
         for role in due_places.homes {
+            let queue = self.queue(role);
+            // If something has failed since it became due, it must pause like any other.
+            if std::mem::take(&mut queue.is_due_early) && queue.retry_reason.is_some() {
+                if queue.out == 0 {
+                    self.end_request(role)?;
+                }
+                continue;
+            }
             let share = self.take_share(role);
             share.iter().for_each(|pending| size.add(pending));
             request.extend(share);
@@ -304,6 +344,7 @@ impl Window {
         if !request.is_empty() {
             self.send(node, request, due_places.timeout);
         }
+        Ok(())
     }
 
     /// Takes a queue's launches for the next request. A launch that now belongs in its other queue,
@@ -324,7 +365,8 @@ impl Window {
             }
         }
         let queue = self.queue(role);
-        (queue.out, queue.is_active) = (share.len(), !share.is_empty());
+        queue.out += share.len();
+        (queue.is_active, queue.accepted) = (queue.out > 0, 0);
         // An empty queue must not stay parked: it sends nothing, so it would never learn that its
         // place is back.
         queue.is_parked &= queue.is_active;
@@ -370,8 +412,14 @@ impl Window {
                     self.put_back(node, pending, retry_reason, culprit)?
                 }
             }
-            if self.queue(role).out == 0 {
-                self.end_request(node, role)?;
+            match self.queue(role) {
+                queue if queue.is_due_early => {}
+                queue if queue.out == 0 => self.end_request(role)?,
+                queue if queue.may_send_early() => {
+                    queue.is_due_early = true;
+                    self.due_queue.add(role);
+                }
+                _ => {}
             }
         }
         Ok(())
@@ -422,7 +470,7 @@ impl Window {
         let is_its_own = pending.queue == culprit;
         queue.waiting.push_front(Pending { queue: culprit, ..pending });
         if is_its_own {
-            queue.retry_reason = Some(retry_reason);
+            queue.retry_reason = Some((node, retry_reason));
         } else if !std::mem::replace(&mut queue.is_active, true) {
             queue.quota = Some(QUOTA_MIN);
             self.due_queue.add_again(culprit, node, retry_reason)?;
@@ -430,10 +478,10 @@ impl Window {
         Ok(())
     }
 
-    fn end_request(&mut self, node: NodeId, role: Role) -> Result<()> {
+    fn end_request(&mut self, role: Role) -> Result<()> {
         let queue = self.queues.entry(role).or_default();
         let earned = QUOTA_MIN.max(2 * std::mem::take(&mut queue.accepted));
-        if let Some(retry_reason) = queue.retry_reason.take() {
+        if let Some((node, retry_reason)) = queue.retry_reason.take() {
             queue.quota = Some(earned);
             return self.due_queue.add_again(role, node, retry_reason);
         }
@@ -492,6 +540,17 @@ impl From<Role> for PlaceId {
 }
 
 impl Queue {
+    fn is_well(&self) -> bool {
+        !self.is_parked
+            && self.retry_reason.is_none()
+            && self.quota.is_none_or(|quota| quota >= REQUEST_MAX)
+    }
+
+    /// So it never has as much as two full requests in flight.
+    fn may_send_early(&self) -> bool {
+        self.is_well() && self.out < REQUEST_MAX && self.waiting.len() >= EARLY_REQUEST_MIN
+    }
+
     fn count_in(&mut self, pending: &Pending, parked: &mut Size) {
         self.size.add(pending);
         if self.is_parked {

@@ -45,6 +45,7 @@ mod restore;
 mod results;
 mod retire;
 mod retry;
+mod rota;
 mod route;
 mod schedule;
 mod send;

@@ -62,6 +62,35 @@ async fn the_first_line_wins_and_each_outcome_comes_once_while_nodes_fail() {
     assert!(values.into_iter().eq((0..IDS).map(|id| (id, 2 * id))));
 }
 
+/// There are more launches than the batch's six registries take at once, so most wait in the rota.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn launches_that_wait_for_the_registries_are_each_made_once_while_nodes_fail() {
+    const IDS: u64 = 30_000;
+    let (mut cluster, client) = start(4, 100).await;
+    let program = upload(&client, ECHO).await;
+    // Half of them are for one place.
+    let line = |id: u64| Launch { place: format!("depot-{}", id % 2 * id % 100), ..launch(id, id) };
+    let mut heard = client.launch(&program, "b", Limits::default(), stream::iter(0..IDS).map(line));
+    let mut numbers = Vec::new();
+    while let Some(acknowledged) = heard.try_next().await.unwrap() {
+        numbers.push(acknowledged.number);
+        // Any two nodes include one that has the registries.
+        match numbers.len() {
+            3_000 => cluster.kill(0).unwrap(),
+            6_000 => cluster.start_node(0).unwrap(),
+            9_000 => cluster.kill(1).unwrap(),
+            12_000 => cluster.start_node(1).unwrap(),
+            _ => {}
+        }
+    }
+    numbers.sort_unstable();
+    assert!(numbers.into_iter().eq(1..=IDS));
+    let outcomes: Vec<Outcome> = client.results("b", true).try_collect().await.unwrap();
+    assert_eq!(BTreeMap::from_iter(outcomes.iter().map(|it| (&it.id, ()))).len() as u64, IDS);
+    assert_eq!(outcomes.len() as u64, IDS);
+    assert!(outcomes.iter().all(|it| it.result == Json::of(&it.id.parse::<u64>().unwrap()).ok()));
+}
+
 #[tokio::test]
 async fn a_registrar_that_is_down_holds_up_only_its_own_launches() {
     let (mut cluster, client) = start(6, 6).await;
