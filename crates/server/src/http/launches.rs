@@ -61,7 +61,9 @@ pub async fn launch(call: Call, Path(batch): Path<String>, mut payload: Payload)
     let _ = call.find_program(programs::parse_name(&call, &request.program)?).await;
     let preparer = call.clone();
     let bytes = request.launches.iter().map(|launch| launch.args.text().len()).sum();
-    let distinct = in_proportion(bytes, move || prepare(&preparer, batch, request)).await?;
+    let mut distinct = in_proportion(bytes, move || prepare(&preparer, batch, request)).await?;
+    // Then a home gets all its launches at once, and needs only one record for them.
+    distinct.sort_by_cached_key(|same_id| same_id.first().map(|(_, launch)| launch.terms.home));
     let working_room =
         call.reserve(distinct.iter().map(Vec::len).sum::<usize>() * WORKING_BYTES_PER_LAUNCH).await;
     let verdicts: FuturesUnordered<_> =
