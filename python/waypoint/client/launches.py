@@ -10,7 +10,7 @@ verdict on the first, and shares it if it is the same. That is how the first lau
 
 import logging
 import threading
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import ExitStack, suppress
 from dataclasses import asdict, dataclass, field
@@ -35,6 +35,8 @@ REQUEST_BYTES_MAX = 2 << 20
 # A busy cluster is still offered this many.
 QUOTA_MIN = 8
 LANE_LAUNCH_SENDERS_MAX = 8
+# A request must have launches for many places, so that one that is busy does not fill it.
+RUN_MAX = 64
 
 
 class Launch(NamedTuple):
@@ -77,14 +79,45 @@ def first_id(launches: Iterable[LaunchLike]) -> str | None:
 @dataclass
 class _Pending:
     id: str
+    place: str
     text: bytes
+
+
+class _Rota:
+    """A queue whose launches leave in runs for one place, which can then commit them together.
+
+    The places take turns, and each one's launches stay in their order.
+    """
+
+    def __init__(self) -> None:
+        self._waiting: OrderedDict[str, deque[_Pending]] = OrderedDict()
+        self._taken_in_turn = 0
+
+    def __bool__(self) -> bool:
+        return bool(self._waiting)
+
+    def extend(self, share: Iterable[_Pending]) -> None:
+        for pending in share:
+            if pending.place not in self._waiting:
+                self._waiting[pending.place] = deque()
+            self._waiting[pending.place].append(pending)
+
+    def popleft(self) -> _Pending:
+        launches = self._waiting[next(iter(self._waiting))]
+        pending = launches.popleft()
+        self._taken_in_turn = (self._taken_in_turn + 1) % RUN_MAX if launches else 0
+        if not launches:
+            del self._waiting[pending.place]
+        elif not self._taken_in_turn:
+            self._waiting.move_to_end(pending.place)
+        return pending
 
 
 @dataclass
 class _Lane:
     has_work: threading.Condition
     route: Route
-    queue: deque[_Pending] = field(default_factory=deque)
+    queue: deque[_Pending] | _Rota = field(default_factory=deque)
     launch_senders: int = 0
     idle_launch_senders: int = 0
 
@@ -115,7 +148,7 @@ class Launcher:
         self._progress = threading.Condition(lock)
         # Any other node would have to build the program again.
         to_builder = Route(nodes, first=upload.first_node, abandoned=self._over)
-        self._fresh = _Lane(threading.Condition(lock), to_builder)
+        self._fresh = _Lane(threading.Condition(lock), to_builder, _Rota())
         self._again = _Lane(threading.Condition(lock), Route(nodes, abandoned=self._over))
         # By id: the later launches that wait for the verdict on the first.
         self._repeats: dict[str, list[_Pending]] = {}
@@ -193,7 +226,7 @@ class Launcher:
         except Problem as problem:
             raise type(problem)(f"launch {number}: {problem.message}", problem.remedy) from None
         rest = b',"labels":' + dump(pairs) if pairs else b""
-        return _Pending(id, b'{"id":%s,"place":%s,"args":%s%s}' % (*fields, rest))
+        return _Pending(id, place, b'{"id":%s,"place":%s,"args":%s%s}' % (*fields, rest))
 
     def _admit(self, pending: _Pending) -> None:
         with self._progress:
