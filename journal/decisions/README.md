@@ -444,3 +444,13 @@
 | [1170](1170-passing-over-within-a-group.md) | Passing a call over within its group |
 | [1171](1171-each-use-of-a-long-float.md) | Each use of a long float |
 | [1190](1190-a-second-reading-of-changed-tests.md) | A second reading of the tests that changed with the fixes of CD1 to CF8 |
+| [1110](1110-flushes-keep-ranges-current.md) | # Flushes keep the cached ranges current |
+| [1111](1111-cheaper-merges.md) | # Merges copy blocks, and share commits |
+| [1112](1112-saving-room-by-what-is-left.md) | # The store saves room by what is left |
+| [1130](1130-a-beat-for-packets-and-syncs.md) | A beat for packets and syncs |
+| [1131](1131-fewer-packets-and-hand-overs.md) | Fewer packets and hand-overs |
+| [1132](1132-a-near-peer-that-seemed-far.md) | A near peer that seemed far |
+| [1140](1140-the-busiest-depots-window.md) | The busiest depot's window, and its thread |
+| [1141](1141-why-steps-ran-again.md) | Why steps ran again |
+| [1142](1142-why-leaderships-moved.md) | Why leaderships moved |
+| [1143](1143-fetching-a-replica.md) | Fetching a replica before it runs |
