@@ -89,8 +89,8 @@
 mod account;
 mod audit;
 mod balance;
-pub mod beat;
-mod bookmark;
+mod beat;
+pub mod bookmark;
 mod code;
 mod coordinator;
 mod disk;
