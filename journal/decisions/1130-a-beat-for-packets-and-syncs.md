@@ -64,7 +64,8 @@ These compare the code that we kept, with [1131](1131-fewer-packets-and-hand-ove
 | money visits on 4 nodes, with a kill every 8 s | 5,750 · 5,970 | 6,250 · 5,940 |
 | its p99 at the busiest depot, of reads; of writes, ms | 102 · 105; 110 · 141 | 86 · 91; 87 · 105 |
 
-**Unexplained:** an earlier and longer night with such kills, after the changes, made only 1,230 hops/s and had a hop of 27 s. The machine was at its busiest then, and that night has no control. Nothing ran on one machine of 32 cores.
+**Unexplained:** an earlier and longer night with such kills, after the changes, made only 1,230 hops/s and had a hop of 27 s. The machine was at its busiest then, and that night has no control.
+Two more of that length made 5,780 and 3,910, and one before the changes 4,390. Their longest hops took 0.8, 1.9 and 1.0 s, and their reads had a p99 of 222, 277 and 176 ms. Nothing ran on one machine of 32 cores.
 
 ## Where a commit's time goes
 
