@@ -41,8 +41,10 @@ One run each, as the second batch on a cluster, in launches/s and µs:
 | Python, whose waiting launches now leave in runs | 17,800, 250 | 14,000, 311 | 16,100, 223 |
 | HTTP, eight requests of 4,096 at a time, which the node now sorts by home | 28,300, 190 | 16,400, 290 | 20,500, 247 |
 
+With 2,000,000 launches on a new cluster, the command made 19,700 a second at 216 µs, and 0.3 made 17,700 at 300 µs. That is one run each.
+
 ## What stands in the way
 
-The rate is still about a fifth below that of 0.3, at nearly the same cost. A panel's six registries are on three nodes, whose threads then have 7.5 to 8.6 s of work where the other two have 5.6 to 6.2. In 0.3 all five had 6.5. To spread a panel over more nodes would let more failures stop a batch.
+With 200,000 launches, the rate is still about a fifth below that of 0.3, at nearly the same cost. A panel's six registries are on three nodes, whose threads then have 7.5 to 8.6 s of work where the other two have 5.6 to 6.2. In 0.3 all five had 6.5. To spread a panel over more nodes would let more failures stop a batch.
 
 About a quarter of the time goes to lookups and insertions in the maps of claims, outcomes and their copies, in four states for each place. Lookups in the store for ids that are new are 4%. A witness could skip one of those, but replicas of different releases might then disagree on their sums.
