@@ -72,9 +72,11 @@ CASES = {
     "one-rate-for-many-rows": partial(converted_at, 1 / 1.0834),
     "one-rate-control": partial(converted_at, 0.923),
     "rounded-by-a-guarded-fee": partial(booked, "update orders set total = total + $1 - $2 where $2 >= 0", 0.0),
-    "guarded-fee-control": partial(booked, "update orders set total = total + $1 - $2", 0.0),
+    "rounded-by-a-fee": partial(booked, "update orders set total = total + $1 - $2", 0.0),
+    "fee-control": partial(booked, "update orders set total = total + $1 - $2::numeric where $2 >= 0", 0.0),
     "rounded-by-a-nan": partial(booked, FROM_VALUES, float("nan")),
-    "nan-control": partial(booked, FROM_VALUES, 2.5),
+    "rounded-by-a-short-one": partial(booked, FROM_VALUES, 2.5),
+    "values-control": partial(booked, FROM_VALUES.replace("$1), (2, $2", "$1::numeric), (2, $2::numeric"), 2.5),
 }
 
 if __name__ == "__main__":

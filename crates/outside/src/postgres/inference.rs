@@ -24,7 +24,7 @@ const SUSPECTS_MAX: usize = 32;
 /// Each takes a round trip, and all share the statement's timeout.
 pub(super) const TRIES_MAX: usize = 256;
 /// It cannot be joined or indexed, and is neither JSON nor an array. A statement that accepts it only converts it or passes it on.
-const OPAQUE: Type = Type::PG_LSN;
+pub(super) const OPAQUE: Type = Type::PG_LSN;
 
 /// Whether the server may have refused to parse the statement only because it wants JSON for a number, a boolean or a list.
 pub fn may_want_json(statement: &Statement, error: &DbError) -> bool {
@@ -37,7 +37,7 @@ pub fn is_about_types(error: &DbError) -> bool {
 }
 
 /// Whether a parameter of no type has gone to a function that takes any, such as `to_jsonb` or `jsonb_build_object`.
-fn is_for_any_type(error: &DbError) -> bool {
+pub(super) fn is_for_any_type(error: &DbError) -> bool {
     *error.code() == SqlState::INDETERMINATE_DATATYPE
         || error.routine() == Some("enforce_generic_type_consistency")
 }
@@ -180,7 +180,8 @@ impl<'a, 'p> Inference<'a, 'p> {
             if may_be_json && (!may_differ || self.parse(&group, OPAQUE).await?.is_ok()) {
                 group.iter().for_each(|it| self.parameters[*it].chosen_type = Some(Type::JSONB));
             } else if group.len() > 1 {
-                groups.extend(mentions.divide(&group));
+                let start = |list: &usize| mentions.of(*list).first().map_or(0, |it| it.start);
+                groups.extend(mentions.divide(&group, start));
             } else if may_be_json {
                 return Ok(Err(first));
             }
@@ -193,7 +194,7 @@ impl<'a, 'p> Inference<'a, 'p> {
     }
 
     /// With another type for some parameters.
-    pub(super) async fn parse(&mut self, changed: &[usize], to: Type) -> Result<Parse, Failure> {
+    async fn parse(&mut self, changed: &[usize], to: Type) -> Result<Parse, Failure> {
         let mut types = self.declared_types();
         changed.iter().for_each(|it| types[*it] = to.clone());
         self.parse_text(self.sql, &types).await

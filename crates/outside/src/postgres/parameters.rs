@@ -86,23 +86,28 @@ impl<'a> Parameter<'a> {
         self.has_note && self.oid == Type::JSONB_ARRAY.oid()
     }
 
-    /// If it is a finite float or a list of floats, the type that keeps all the digits.
+    /// If it has a float that the server would round on its way to a `numeric`, the type that keeps all the digits.
     pub fn exact_type(&self) -> Option<Type> {
-        match self.declared_type() {
-            Type::FLOAT8 if self.text?.contains(|it: char| it.is_ascii_digit()) => {
-                Some(Type::NUMERIC)
-            }
-            Type::FLOAT8_ARRAY if self.has_note => Some(Type::NUMERIC_ARRAY),
-            _ => None,
-        }
+        let exact = match self.declared_type() {
+            Type::FLOAT8 if self.has_note => Type::NUMERIC,
+            Type::FLOAT8_ARRAY if self.has_note => Type::NUMERIC_ARRAY,
+            _ => return None,
+        };
+        self.numbers().any(|it| significant_digits(it).len() > FLOAT_DIGITS).then_some(exact)
     }
 
-    /// Whether it has a float that the server would round on its way to a `numeric`.
-    pub fn is_long_float(&self) -> bool {
-        let is_long = |number: &str| number.replace('.', "").trim_matches('0').len() > FLOAT_DIGITS;
-        let mut numbers =
-            self.text.unwrap_or_default().split(|it: char| !it.is_ascii_digit() && it != '.');
-        self.has_note && self.exact_type().is_some() && numbers.any(is_long)
+    /// Whether it has a float whose digits came from JSON, and would not come back from a `float8`.
+    pub fn has_more_digits_than_a_float(&self) -> bool {
+        self.numbers().any(|text| {
+            let shortest = text.parse().map(|it: f64| format!("{it:e}"));
+            shortest.is_ok_and(|it| significant_digits(&it) != significant_digits(text))
+        })
+    }
+
+    fn numbers(&self) -> impl Iterator<Item = &str> {
+        self.text
+            .unwrap_or_default()
+            .split(|it: char| !it.is_ascii_digit() && !".eE+-".contains(it))
     }
 
     /// Why it cannot have that type. `number` is its place in the statement.
@@ -207,12 +212,9 @@ pub fn is_json_array(of: &Type) -> bool {
     }
 }
 
-/// Or an array of those.
-pub fn is_float(of: &Type) -> bool {
-    match of.kind() {
-        Kind::Domain(inner) | Kind::Array(inner) => is_float(inner),
-        _ => [Type::FLOAT4, Type::FLOAT8].contains(of),
-    }
+fn significant_digits(number: &str) -> String {
+    let mantissa = number.split(['e', 'E']).next().unwrap_or_default();
+    mantissa.replace(['.', '-', '+'], "").trim_matches('0').to_owned()
 }
 
 /// Or an array of those.

@@ -15,7 +15,7 @@ use super::server::Failure;
 use super::session::Session;
 use super::values::Rows;
 
-const PARAMETERS_MAX: usize = i16::MAX as usize;
+pub(super) const PARAMETERS_MAX: usize = i16::MAX as usize;
 
 pub fn too_much(who: &str, bytes_max: usize) -> Answer {
     let kib = bytes_max >> 10;
@@ -59,11 +59,7 @@ impl Session {
         {
             return Ok(Err(refusal));
         }
-        let sql =
-            match Inference::new(self, &statement.sql, &mut parameters).find_numerics().await? {
-                Ok(sql) => sql,
-                Err(refusal) => return Ok(Err(refusal)),
-            };
+        let sql = Inference::new(self, &statement.sql, &mut parameters).find_numerics().await?;
         let prepared = self.prepare(&sql, &mut parameters).await?;
         if prepared.params().len() != parameters.len() {
             return Ok(Err(format!(
