@@ -44,7 +44,6 @@ use self::queue::Group;
 use self::rate::{NEW_LEADERS_WAIT, Turns};
 use super::Leader;
 use super::draft::Held;
-use super::fair::Tenant;
 use crate::agent::resident::Wakeup;
 use crate::host::Context;
 use crate::host::consent::Consent;
@@ -329,10 +328,10 @@ impl Leader {
 
     fn queue_call(&mut self, id: CallId) {
         let call = &self.pending(id).call;
-        let (tenant, due) = (Tenant::of(&call.launch), call.due());
+        let (launch, due) = (call.launch.clone(), call.due());
         self.dispatcher.set_stage(id, Stage::Queued);
         let lane = self.dispatcher.lane(self.dispatcher.calls[&id].identity);
-        let group = lane.queue.push(self.clock.now(), tenant, id, due);
+        let group = lane.queue.push(self.clock.now(), &launch, id, due);
         self.dispatcher.calls.entry(id).and_modify(|it| it.group = group);
     }
 

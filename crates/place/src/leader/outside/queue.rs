@@ -7,14 +7,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::ids::Timestamp;
+use crate::common::tenant::BatchTag;
+use crate::ids::{LaunchKey, Timestamp};
 use crate::leader::fair::{FairQueue, Tenant};
 use crate::outside::CallId;
 
-/// An owner's calls that have joined the queue with about the same time left. A program chooses a deadline to suit what it asks.
+/// Batches come and go without end. The answer times of so many groups with no queue are remembered.
+const IDLE_GROUPS_MAX: usize = 1024;
+
+/// A batch's calls that have joined the queue with about the same time left. A program chooses a deadline to suit what it asks.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Group {
-    owner: Tenant,
+    batch: BatchTag,
     log_of_millis: u32,
 }
 
@@ -33,7 +37,7 @@ pub struct CallQueue {
     last_ticket: Ticket,
     /// Some of these may have ended since.
     holders: BTreeMap<Ticket, Waiting>,
-    /// The tickets of each group, by their holders' deadlines.
+    /// The tickets of each group, by their holders' deadlines. None is empty.
     groups: BTreeMap<Group, BTreeMap<(Timestamp, CallId), Ticket>>,
     /// How long recent attempts took, and by how much they differed from that. Both are smoothed as in RFC 6298.
     answer_times: BTreeMap<Group, (Duration, Duration)>,
@@ -48,16 +52,16 @@ impl CallQueue {
     pub fn push(
         &mut self,
         now: Timestamp,
-        tenant: Tenant,
+        launch: &LaunchKey,
         id: CallId,
         due: Option<Timestamp>,
     ) -> Option<Group> {
         let deadline = due.map(|due| {
             let log_of_millis = due.since(now).as_millis().max(1).ilog2();
-            (Group { owner: tenant.owner(), log_of_millis }, due)
+            (Group { batch: BatchTag::of(launch), log_of_millis }, due)
         });
         self.last_ticket.0 += 1;
-        self.turns.push(tenant, self.last_ticket);
+        self.turns.push(Tenant::of(launch), self.last_ticket);
         self.give(self.last_ticket, Waiting { id, deadline });
         deadline.map(|(group, _)| group)
     }
@@ -84,12 +88,18 @@ impl CallQueue {
 
     pub fn retain(&mut self, is_pending: impl Fn(&CallId) -> bool) {
         self.holders.retain(|_, it| is_pending(&it.id));
-        self.groups.values_mut().for_each(|it| it.retain(|(_, id), _| is_pending(id)));
+        self.groups.retain(|_, tickets| {
+            tickets.retain(|(_, id), _| is_pending(id));
+            !tickets.is_empty()
+        });
         self.turns.retain(|it| self.holders.contains_key(it));
     }
 
     /// An attempt that was withdrawn shows only that an answer would have taken longer.
     pub fn note_time(&mut self, group: Group, taken: Duration, is_withdrawn: bool) {
+        if self.answer_times.len() > 2 * self.groups.len() + IDLE_GROUPS_MAX {
+            self.answer_times.retain(|it, _| self.groups.contains_key(it));
+        }
         let (usual, spread) = self.answer_times.entry(group).or_insert((taken, Duration::ZERO));
         if !is_withdrawn || taken >= *usual {
             *spread = (3 * *spread + usual.abs_diff(taken)) / 4;
@@ -118,7 +128,11 @@ impl CallQueue {
     fn take(&mut self, ticket: Ticket) -> Option<Waiting> {
         let call = self.holders.remove(&ticket)?;
         if let Some((group, due)) = call.deadline {
-            self.groups.get_mut(&group)?.remove(&(due, call.id));
+            let tickets = self.groups.get_mut(&group)?;
+            tickets.remove(&(due, call.id));
+            if tickets.is_empty() {
+                self.groups.remove(&group);
+            }
         }
         Some(call)
     }
@@ -128,21 +142,50 @@ impl CallQueue {
 mod tests {
     use super::*;
 
+    fn launch(batch: &str) -> LaunchKey {
+        LaunchKey { batch: batch.into(), id: "0".into() }
+    }
+
+    fn at(seconds: f64) -> Timestamp {
+        Timestamp(0).after_seconds(seconds)
+    }
+
+    #[test]
+    fn a_call_is_not_judged_by_the_answers_to_another_batch() {
+        for batches in [["slow", "quick"], ["@one/slow", "@one/quick"]] {
+            let ([slow, quick], mut queue) = (&batches.map(launch), CallQueue::default());
+            queue.push(at(0.0), quick, CallId(0), Some(at(3.0)));
+            let group = queue.push(at(0.5), slow, CallId(1), Some(at(3.5))).unwrap();
+            queue.note_time(group, Duration::from_millis(2600), false);
+            assert_eq!(queue.pop(at(0.5), |_| true), Some(CallId(0)));
+        }
+    }
+
+    #[test]
+    fn batches_that_have_ended_are_forgotten() {
+        let mut queue = CallQueue::default();
+        for number in 0..3 * IDLE_GROUPS_MAX {
+            let group = queue.push(at(0.0), &launch(&number.to_string()), CallId(0), Some(at(3.0)));
+            queue.pop(at(0.0), |_| true);
+            queue.note_time(group.unwrap(), Duration::ZERO, false);
+        }
+        assert!(queue.groups.is_empty() && queue.answer_times.len() <= IDLE_GROUPS_MAX + 1);
+    }
+
     #[test]
     fn a_call_that_is_short_of_time_changes_places_only_within_its_group() {
-        let [one, other] = ["one", "other"].map(|it| Tenant::of_owner(it).unwrap());
-        let at = |seconds| Timestamp(0).after_seconds(seconds);
+        let [one, other] = &["@one/a", "@other/a"].map(launch);
         let mut queue = CallQueue::default();
         let group = queue.push(at(0.0), one, CallId(0), Some(at(3.0))).unwrap();
         queue.note_time(group, Duration::from_secs(2), false);
-        for (id, tenant, due) in [
+        for (id, launch, due) in [
             (1, one, None),
             (2, one, Some(5.0)),
             (3, one, Some(5.5)),
             (4, one, Some(60.0)),
             (5, other, Some(5.6)),
         ] {
-            queue.push(at(2.0), tenant, CallId(id), due.map(at));
+            queue.push(at(2.0), launch, CallId(id), due.map(at));
         }
         let begun = Vec::from_iter(std::iter::from_fn(|| queue.pop(at(2.0), |it| it.0 != 3)));
         assert_eq!((begun, queue.len()), ([2, 5, 1, 0, 4].map(CallId).to_vec(), 0));
