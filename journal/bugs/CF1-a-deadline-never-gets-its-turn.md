@@ -8,6 +8,6 @@ One owner kept 60 calls of 2 s queued at a service with a `rate` of 10. Another 
 
 **Test.** `passed_over:deadline-beside-a-queue` in `tests/cases/`. Its control has a deadline of 30 s.
 
-**Fix.** A call that is short of time only changes places with the newest call of its *group*: its owner's calls with about the same deadline. Each group has its own answer time ([decision 1170](../decisions/1170-passing-over-within-a-group.md)). `quick_calls_with_a_deadline_keep_their_turn_among_their_owners_slow_ones`, in `rates.rs`, shows it for one owner.
+**Fix.** A call that is short of time only changes places with the newest call of its *group*: its batch's calls with about the same deadline. Each group has its own answer time ([decision 1170](../decisions/1170-passing-over-within-a-group.md)). `quick_calls_with_a_deadline_keep_their_turn_among_their_owners_slow_ones`, in `rates.rs`, shows it for one owner.
 
-**Cost.** If an overload comes from many owners with one call each, no call has another to change places with. Turns then go to calls that are about to end, as in release 0.4.
+**Cost.** If an overload comes from many batches with one call each, no call has another to change places with. Turns then go to calls that are about to end, as in release 0.4.

@@ -10,8 +10,8 @@ These round it as well: `values ($1, $1)` into a `numeric` and a `float8`, `coal
 
 **Test.** `shared_parameters:float-with-a-guard` and `float-in-values` in `tests/cases/`. The control has no `where`.
 
-**Fix.** The rule is turned round, since `numeric` to `float8` loses nothing. Each use of a long float is a `numeric`, unless it is known to be wanted as a float ([decision 1171](../decisions/1171-each-use-of-a-long-float.md)). `a_float_keeps_its_digits_however_it_reaches_a_numeric` and `a_long_float_changes_no_arithmetic_of_floats` are the tests.
+**Fixed in part.** Each use of a long float is asked about by itself, so a guard or a second use no longer rounds it ([decision 1171](../decisions/1171-each-use-of-a-long-float.md)). `a_float_keeps_its_digits_in_each_use_that_asks_for_a_numeric` and `a_long_float_changes_no_arithmetic_of_floats` are the tests.
 
-**Cost.** Up to four round trips for most statements with a long float, and two for each use of one whose uses differ. As text, a long float has no exponent.
+**Cost.** Three round trips for most statements that store a long float in a `numeric`.
 
-**What is left.** The result of arithmetic in floats, as of `quantity * $1` or `abs($1)`, is the server's to round. So is one use that is both stored and returned, through a `with` clause.
+**Open.** It is still rounded where the server infers no `numeric`: in a `values` subquery, `unnest` or `coalesce($1, 0)`. `float-in-values` is expected to fail. A fix for those caused DA1 to DA3, which were worse, and is undone.

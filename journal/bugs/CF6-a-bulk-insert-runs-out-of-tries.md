@@ -10,6 +10,6 @@ In an insert of 3,000 rows of `($1, jsonb_build_object('w', $2))`, 31 rows kept 
 
 **Test.** `bulk_parameters:many-lists` and `many-floats` in `tests/cases/`. Their controls have ten rows.
 
-**Fix.** Parameters are asked about in groups. A group is divided only if it disagrees, first by the word before each parameter, which keeps a column together. Floats need no answer each ([CF3](CF3-a-float-is-still-rounded.md)). If the tries still run out, floats raise `TypeError` as lists do. The tests of CF2 and CF3 have 300 and 200 rows.
+**Fix.** Parameters are asked about in groups. A group is divided only if it disagrees, first by the word before each parameter, which keeps a column together. Lists that outlast the tries raise `TypeError`. The tests of CF2 and CF3 have 300 and 200 rows.
 
-**Cost.** A query that returns over a hundred long floats as columns of their own is refused.
+**Cost.** The largest groups of floats are asked about first. Floats that outlast the tries stay `float8`, as in release 0.4, which is listed with [CF3](CF3-a-float-is-still-rounded.md).

@@ -9,3 +9,5 @@ The manual says that a float stays one if the statement "computes it with someth
 **Cause.** `Mentions::is_operand`, in `crates/outside/src/postgres/mentions.rs`, looks only at the characters beside the parameter. Every other use becomes a `numeric`, which has the float's shortest digits and not its value.
 
 **Test.** `changed_floats:product-in-parentheses`, `product-with-a-default`, `product-of-a-list` and `whole-number` in `tests/cases/`. The control is `3 * $1`.
+
+**Fix.** The fix that caused it is undone ([decision 1171](../decisions/1171-each-use-of-a-long-float.md)). A use is a `numeric` only if the server infers one for it, and the statement's text is no longer searched for operators. It costs part of [CF3](CF3-a-float-is-still-rounded.md).

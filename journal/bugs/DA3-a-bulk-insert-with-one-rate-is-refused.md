@@ -8,3 +8,5 @@ With a rate of 0.923 it is stored, so the failure depends on the day's data. Rel
 **Cause.** `set_uses_apart`, in `crates/outside/src/postgres/floats.rs`, asks one or two questions for each use of a long float that is used twice and is an operand. There are 256 tries.
 
 **Test.** `changed_floats:one-rate-for-many-rows` in `tests/cases/`. Its control has the short rate.
+
+**Fix.** All the uses are asked about in one question, and no statement is refused for its floats ([decision 1171](../decisions/1171-each-use-of-a-long-float.md)). If the tries run out, the rest stay `float8`, as in release 0.4.

@@ -8,3 +8,5 @@ A NaN in another row of a `values` list rounds it too, and so does a list of sho
 **Cause.** One `float8` makes floats of its whole expression. In `crates/outside/src/postgres/floats.rs`, a short float goes along by the type of its first use, which the guard makes an integer, and only long ones have their uses set apart. `exact_type` has no type for a NaN, an infinity or a list of short floats.
 
 **Test.** `changed_floats:rounded-by-a-guarded-fee` and `rounded-by-a-nan` in `tests/cases/`. The controls have no guard, and 2.5 for the NaN.
+
+**Open.** The rule that made short floats go along stored wrong values, and is undone ([decision 1171](../decisions/1171-each-use-of-a-long-float.md)). So these statements now round without the guard or the NaN too, as in release 0.4. The former controls, `guarded-fee-control` and `nan-control`, are therefore kept as the cases `rounded-by-a-fee` and `rounded-by-a-short-one`. The new controls cast each float to `numeric`.
