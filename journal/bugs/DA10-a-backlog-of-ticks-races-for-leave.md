@@ -8,4 +8,8 @@ Release 0.4 took 0.8 to 4.4 s of CPU, the build before the fix of [CD5](CD5-a-ti
 
 **Cause.** By the code: `decide` now changes the schedule, and `begin_tick`, in `crates/server/src/http/schedules/tick.rs`, stores that without the lock `Tended::turn`. Up to 256 ticks write the whole schedule at once, one wins, and all others read it and write again. A command's write has to win the same race.
 
+**Fix.** `begin_tick` belongs to `Tended`, and writes in turn like every other change of the driver. So a command races with one writer.
+
+**Cost.** The ticks of a backlog get their leave one after another. Each still writes the whole schedule three times, where release 0.4 wrote it twice.
+
 **Test.** `tick_backlogs:four-hours` in `tests/cases/` compares the CPU of 240 ticks with that of 15. Its control is not finalized.

@@ -159,9 +159,7 @@ async fn lead_schedules(call: &Call) -> Result<(), Problem> {
             };
             let mut all = call.gateway.schedules.all.lock();
             let tended = all.entry(name.clone()).or_insert_with(|| {
-                let (known, (turn, last_start)) =
-                    (watch::Sender::new(Known::unset(&name)), Default::default());
-                let tended = Arc::new(Tended { call: call.clone(), name, known, turn, last_start });
+                let tended = Arc::new(Tended::new(call.clone(), Known::unset(&name)));
                 tasks.spawn(tend(tended.clone()));
                 tended
             });
@@ -259,6 +257,11 @@ async fn work(tended: Arc<Tended>, job: Job) {
 }
 
 impl Tended {
+    pub fn new(call: Call, known: Known) -> Tended {
+        let (name, (turn, last_start)) = (known.stored.name.clone(), Default::default());
+        Tended { call, name, known: watch::Sender::new(known), turn, last_start }
+    }
+
     pub fn schedule(&self) -> Arc<Schedule> {
         self.known.borrow().schedule.clone()
     }
@@ -274,11 +277,19 @@ impl Tended {
     }
 
     pub async fn change<T>(&self, change: impl Fn(&mut Schedule) -> T) -> Result<T, Problem> {
+        Ok(self.revise(change).await?.1)
+    }
+
+    /// The same, and it returns the revision that has the change.
+    pub async fn revise<T>(
+        &self,
+        change: impl Fn(&mut Schedule) -> T,
+    ) -> Result<(Known, T), Problem> {
         let _turn = self.turn.lock().await;
         let (known, result) =
             self.call.change_schedule(self.known(), false, |it| Ok(change(it))).await?;
-        self.learn(known);
-        Ok(result)
+        self.learn(known.clone());
+        Ok((known, result))
     }
 
     /// Looks at the launches, and deals with the ticks that are due. Returns whether more of those are ready.

@@ -14,6 +14,7 @@ use waypoint_place::{Name, Standing};
 use waypoint_schedule::{Batch, Run, Schedule, Settings, Stage, Timetable, World, parse_time};
 
 use super::PAUSE_MIN;
+use super::driver::Tended;
 use super::store::Known;
 use crate::http::body::{Done, Payload, done, json, on_a_thread};
 use crate::http::gateway::Call;
@@ -304,7 +305,9 @@ pub async fn run(
     let due = at.unwrap_or(now);
     let batch = TickName { schedule, due }.batch();
     if known.schedule.run(due).is_some_and(|run| run.stage == Stage::Planning) {
-        known = call.begin_tick(known, due).await?.0;
+        let tended = Tended::new(call.clone(), known);
+        tended.begin_tick(due).await?;
+        known = tended.known();
     }
     if known.schedule.run(due).is_none_or(|run| run.stage == Stage::Skipped)
         && call.state_of(&batch).await? == Batch::Unused

@@ -18,7 +18,6 @@ use waypoint_schedule::{Batch, Errand, Stage, World};
 
 use super::driver::Tended;
 use super::plan::{self, Setback};
-use super::store::Known;
 use super::{PAUSE_MAX, PAUSE_MIN, persist};
 use crate::http::gateway::Call;
 use crate::http::launchers::{BatchLaunchers, rolls_in};
@@ -34,9 +33,7 @@ pub async fn carry_out(tended: &Tended, due: i64) -> Result<(), Problem> {
     let (batch, hidden) = (tick.batch(), plan_batch(tick));
     call.until_resumed().await;
     while tended.schedule().run(due).is_some_and(|run| run.stage < Stage::Running) {
-        let (known, errand) = persist(|| call.begin_tick(tended.known(), due)).await?;
-        tended.learn(known);
-        let ended = match errand {
+        let ended = match persist(|| tended.begin_tick(due)).await? {
             None | Some(Errand::MakeBatch) => continue,
             Some(Errand::Announce(error)) => {
                 let state =
@@ -89,41 +86,39 @@ async fn until_given_up(call: &Call, batch: &Name, interval: Duration) -> &'stat
     }
 }
 
-impl Call {
-    pub(super) async fn until_resumed(&self) {
-        while self.gateway.node.map().restoration.is_some() {
-            sleep(PAUSE_MAX / 4).await;
-        }
-    }
-
+impl Tended {
     /// Makes the tick's batch if need be, and returns the errand after that, once it is safe to run.
-    pub(super) async fn begin_tick(
-        &self,
-        mut known: Known,
-        due: i64,
-    ) -> Result<(Known, Option<Errand>), Problem> {
-        let name = known.stored.name.clone();
-        let batch = TickName { schedule: &name, due }.batch();
+    pub async fn begin_tick(&self, due: i64) -> Result<Option<Errand>, Problem> {
+        let (call, name, mut known) = (&self.call, &self.name, self.known());
+        let batch = TickName { schedule: name, due }.batch();
         loop {
             let state = match known.schedule.run(due).and_then(|run| run.order.as_ref()) {
-                Some(order) => self.state_if_ready(&batch, order.place).await?,
+                Some(order) => call.state_if_ready(&batch, order.place).await?,
                 None => Batch::Open,
             };
             let errand;
             (known, errand) = self
-                .change_schedule(known, false, |schedule| {
+                .revise(|schedule| {
                     let decide = |world: &World<'_>| schedule.decide(due, &state, world);
-                    Ok(self.in_world_of(&name, self.now(), &BTreeMap::new(), decide))
+                    call.in_world_of(name, call.now(), &BTreeMap::new(), decide)
                 })
                 .await?;
-            self.spread_schedule(&known.stored).await?;
+            call.spread_schedule(&known.stored).await?;
             if errand == Some(Errand::MakeBatch) {
-                self.report_plan(&batch, LauncherState::Sending, None).await?;
+                call.report_plan(&batch, LauncherState::Sending, None).await?;
             } else if errand.is_some()
                 || known.schedule.run(due).is_none_or(|it| it.order.is_none())
             {
-                return Ok((known, errand));
+                return Ok(errand);
             }
+        }
+    }
+}
+
+impl Call {
+    pub(super) async fn until_resumed(&self) {
+        while self.gateway.node.map().restoration.is_some() {
+            sleep(PAUSE_MAX / 4).await;
         }
     }
 
