@@ -36,13 +36,12 @@ impl Schedule {
     /// With [`Batch::Unused`], the place in the tick's order must just have answered. If there is no errand, call it
     /// again for as long as the run is before [`Stage::Running`].
     pub fn decide(&mut self, due: i64, batch: &Batch, world: &World<'_>) -> Option<Errand> {
+        if *batch == Batch::Unused {
+            self.review_waiting(|run| run.due == due, world);
+        }
         let run = self.run_at(due, &[Stage::Planning, Stage::Planned])?;
         if *batch != Batch::Unused {
             run.begin(world.now);
-        } else if run.begin_by.is_some_and(|time| time < world.now) {
-            self.withdraw(|run| run.due == due);
-            self.note_missed(due);
-            return None;
         }
         let Some(order) = &mut run.order else { return Some(Errand::Announce(run.error.clone())) };
         match batch {

@@ -48,7 +48,7 @@ pub enum Stage {
     Skipped,
 }
 
-/// What a tick launches. It is fixed at the tick's start, so that every attempt makes the same launches.
+/// What a tick launches. It is fixed before the tick's batch is made, so that every attempt makes the same launches.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Order {
     pub place: PlaceId,

@@ -29,6 +29,7 @@ fn world(now: i64) -> World<'static> {
         may_start: true,
         grant: Some(Grant::default()),
         open_place: &|place| place,
+        unready: &[],
     }
 }
 
@@ -89,6 +90,7 @@ fn a_missed_tick_counts_as_a_failure_until_a_later_one_is_done() {
             && schedule.expiries.iter().any(|it| (it.due, it.is_plan) == (20, false))
     );
     schedule.advance(&world(121));
+    begin(&mut schedule, 121);
     schedule.advance(&World { grant: None, ..world(121) });
     launch(&mut schedule, 30, Counts::default(), 122);
     assert_eq!(
@@ -253,6 +255,66 @@ fn a_tick_that_waits_for_its_place_yields_to_pause_delete_and_catch_up_until_it_
             assert_eq!(is_skipped, errand.is_none());
             assert_eq!(schedule.has_failed, is_skipped && now == 111);
         }
+    }
+}
+
+#[test]
+fn a_tick_that_waits_for_its_place_goes_by_the_token_of_the_moment_until_it_has_begun() {
+    let mut waiting = set_at(0, every_ten_seconds(Overlap::Wait));
+    waiting.advance(&world(10));
+    let tokenless = World { grant: None, ..world(11) };
+    let [mut decided, mut advanced, mut restored] = [(); 3].map(|()| waiting.clone());
+    assert_eq!(decided.decide(10, &Batch::Unused, &tokenless), None);
+    advanced.advance(&tokenless);
+    assert_eq!((&*story(&decided, 11), decided.has_failed, &decided), ("S", true, &advanced));
+    restored.advance(&World { may_start: false, ..tokenless });
+    assert_eq!(restored, waiting);
+
+    let narrow = |fuel| {
+        let ceilings = Limits { fuel: Some(fuel), ..Limits::default() };
+        World { grant: Some(Grant { ceilings, tables: Some(Vec::new()) }), ..world(11) }
+    };
+    for fuel in [7, 3] {
+        assert_eq!(waiting.decide(10, &Batch::Unused, &narrow(fuel)), Some(Errand::MakeBatch));
+        let order = waiting.runs[0].order.as_ref().unwrap();
+        assert_eq!((order.limits.fuel, &order.tables), (Some(7), &Some(Vec::new())));
+    }
+}
+
+fn moved_at(now: i64, overlap: Overlap) -> Schedule {
+    let mut schedule = set_at(0, every_ten_seconds(overlap));
+    schedule.set(Settings { place: PlaceId(1), ..every_ten_seconds(overlap) }, now).unwrap();
+    schedule
+}
+
+#[test]
+fn a_tick_that_is_too_old_holds_up_no_other_although_its_place_is_silent() {
+    let mut schedule = moved_at(15, Overlap::Wait);
+    schedule.advance(&world(20));
+    assert_eq!(schedule.foresee(&world(110)), [(10, PlaceId(0))]);
+    assert_eq!(schedule.foresee(&world(111)), [(20, PlaceId(1))]);
+}
+
+#[test]
+fn a_waiting_tick_that_only_fast_clocks_have_made_too_old_comes_due_again() {
+    let mut schedule = set_at(0, every_ten_seconds(Overlap::Wait));
+    schedule.advance(&world(20));
+    schedule.advance(&world(500_000));
+    assert!(run_all(&mut schedule, 35).starts_with(&[499_900, 10, 20, 30]));
+}
+
+#[test]
+fn in_format_15_ticks_pass_those_of_a_silent_place_only_if_they_may_overlap() {
+    for (overlap, meanwhile) in
+        [(Overlap::Allow, "WWRR"), (Overlap::Wait, "WWWW"), (Overlap::Skip, "WWWW")]
+    {
+        let mut schedule = moved_at(25, overlap);
+        schedule.advance(&world(40).without(&[PlaceId(0)]));
+        schedule.keep_to_format_15();
+        assert_eq!(story(&schedule, 40), meanwhile);
+        let mut made = run_all(&mut schedule, 50);
+        made.sort_unstable();
+        assert_eq!((made, schedule.periods.len()), (vec![10, 20, 30, 40, 50], 1));
     }
 }
 
@@ -427,6 +489,7 @@ fn a_stored_schedule_is_as_pinned() {
     let mut in_format_15 = schedule.clone();
     in_format_15.keep_to_format_15();
     schedule.advance(&World { grant: None, ..world(30) });
+    schedule.advance(&world(40));
     let expiry = *schedule.expiries.last().unwrap();
     schedule.look(expiry, FAILED, Some((PlaceId(0), Timestamp(5))), 30);
     for (schedule, pinned) in

@@ -30,6 +30,14 @@ pub struct World<'a> {
     pub grant: Option<Grant>,
     /// The open place that stands for this one.
     pub open_place: &'a dyn Fn(PlaceId) -> PlaceId,
+    /// The open places at which no tick is to start yet. Format 15 needs this, since no run can wait there.
+    pub unready: &'a [PlaceId],
+}
+
+impl<'a> World<'a> {
+    pub fn without(&self, unready: &'a [PlaceId]) -> World<'a> {
+        World { unready, grant: self.grant.clone(), ..*self }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -39,11 +47,25 @@ pub struct Grant {
     pub ceilings: Limits,
 }
 
+impl Grant {
+    fn apply_to(&self, order: &mut Order) {
+        let cut = |limit: &mut Option<u64>, ceiling: Option<u64>| {
+            *limit = limit.map(|it| it.min(ceiling.unwrap_or(u64::MAX)));
+        };
+        cut(&mut order.limits.fuel, self.ceilings.fuel);
+        cut(&mut order.limits.memory_bytes, self.ceilings.memory_bytes);
+        cut(&mut order.limits.children, self.ceilings.children);
+        cut(&mut order.limits.mailbox, self.ceilings.mailbox);
+        order.tables.clone_from(&self.tables);
+    }
+}
+
 impl Schedule {
     /// Notes the counts, and deals with the ticks that are due, in order, up to the first that must wait. Returns whether
     /// more are ready.
     pub fn advance(&mut self, world: &World<'_>) -> bool {
         world.counts.iter().for_each(|(due, counts)| self.note_counts(*due, *counts, world.now));
+        self.review_waiting(|_| true, world);
         // Clocks that were far ahead have made it miss ticks that are yet to come.
         let missed = self.missed.iter().find(|(from, last)| (*from..*last).contains(&world.now));
         if let Some(&(from, _)) = missed.filter(|_| self.is_ahead_of(world.now)) {
@@ -55,8 +77,8 @@ impl Schedule {
             |stages: &[Stage]| self.runs.iter().filter(|it| stages.contains(&it.stage)).count();
         let mut plans = count(&[Stage::Planning, Stage::Planned]);
         let mut is_running = plans + count(&[Stage::Running]) > 0;
-        let mut budget = TICKS_AT_ONCE_MAX;
-        'periods: while let Some(period) = self.periods.front().cloned() {
+        let (mut budget, mut index) = (TICKS_AT_ONCE_MAX, 0);
+        'periods: while let Some(period) = self.periods.get(index).cloned() {
             let settings = &period.settings;
             for due in period.ticks(world.now) {
                 let is_too_old = world.now.abs_diff(due) > settings.catch_up;
@@ -65,11 +87,16 @@ impl Schedule {
                     _ if self.made_early.contains(&due) => {}
                     _ if period.is_paused => self.skip(due),
                     _ if !world.may_start => break 'periods,
-                    (None, _) => self.miss(due),
+                    (None, _) => self.miss(index, due),
                     (_, Overlap::Skip) if has_overlap(due) => self.skip(due),
-                    _ if is_too_old => self.miss(due),
+                    _ if is_too_old => self.miss(index, due),
                     (_, Overlap::Wait | Overlap::Skip) if is_running => break 'periods,
                     _ if plans >= PLANS_MAX => break 'periods,
+                    // It holds up later settings only as a run would.
+                    _ if world.unready.contains(&(world.open_place)(settings.place)) => {
+                        (is_running, index) = (true, index + 1);
+                        continue 'periods;
+                    }
                     (Some(grant), _) => {
                         let last_chance = due.saturating_add_unsigned(settings.catch_up);
                         let begin_by = last_chance.max(world.now + BEGINNING_SECONDS);
@@ -77,17 +104,38 @@ impl Schedule {
                         (is_running, plans) = (true, plans + 1);
                     }
                 }
-                (self.periods[0].after, budget) = (due, budget - 1);
+                (self.periods[index].after, budget) = (due, budget - 1);
             }
             if period.until.is_none_or(|until| until > world.now) {
                 break;
             }
-            self.periods.pop_front();
+            self.periods.remove(index);
         }
         let dealt_with = self.periods.front().map_or(i64::MAX, |period| period.after);
         self.made_early.retain(|due| *due > dealt_with);
         self.drop_old_runs();
         budget == 0
+    }
+
+    /// A run that waits for its place is a tick that waits like any other: it is missed for its age or for want of a
+    /// token, and it has what the token allows now.
+    pub(crate) fn review_waiting(&mut self, is_chosen: impl Fn(&Run) -> bool, world: &World<'_>) {
+        let mut lapsed = Vec::new();
+        let waiting = self.runs.iter_mut().filter(|run| run.is_waiting() && is_chosen(run));
+        for run in waiting.filter(|_| world.may_start) {
+            match (&world.grant, &mut run.order) {
+                (Some(grant), Some(order)) if run.begin_by >= Some(world.now) => {
+                    grant.apply_to(order)
+                }
+                _ => lapsed.push(run.due),
+            }
+        }
+        for due in lapsed {
+            self.withdraw(|run| run.due == due);
+            if self.run(due).is_some() {
+                self.note_missed(due - 1, due);
+            }
+        }
     }
 
     /// The ticks that would be without a batch after [`Schedule::advance`], each with its place.
@@ -190,28 +238,21 @@ impl Schedule {
         if self.run(due).is_some() {
             return;
         }
-        let (given, ceilings, default) =
-            (settings.limits, grant.ceilings, waypoint_place::Limits::default());
-        let within = |given: Option<u64>, default, ceiling: Option<u64>| {
-            Some(given.unwrap_or(default).min(ceiling.unwrap_or(u64::MAX)))
-        };
-        let order = Order {
+        let (given, default) = (settings.limits, waypoint_place::Limits::default());
+        let mut order = Order {
             place: (world.open_place)(settings.place),
             program: settings.program,
             has_plan: settings.has_plan,
             limits: Limits {
-                fuel: within(given.fuel, default.fuel, ceilings.fuel),
-                memory_bytes: within(
-                    given.memory_bytes,
-                    default.memory_bytes,
-                    ceilings.memory_bytes,
-                ),
-                children: within(given.children, default.children, ceilings.children),
-                mailbox: within(given.mailbox, default.mailbox, ceilings.mailbox),
+                fuel: given.fuel.or(Some(default.fuel)),
+                memory_bytes: given.memory_bytes.or(Some(default.memory_bytes)),
+                children: given.children.or(Some(default.children)),
+                mailbox: given.mailbox.or(Some(default.mailbox)),
             },
-            tables: grant.tables.clone(),
+            tables: None,
             on_failure: settings.on_failure,
         };
+        grant.apply_to(&mut order);
         let (late_after, keep, order) = (settings.late_after, settings.keep, Some(order));
         self.runs.push(Run {
             due,
@@ -230,14 +271,14 @@ impl Schedule {
         self.runs.push(Run { due, stage: Stage::Skipped, ..Run::default() });
     }
 
-    pub(crate) fn note_missed(&mut self, due: i64) {
-        (self.has_failed, self.last_missed) = (true, self.last_missed.max(Some(due)));
+    fn miss(&mut self, period: usize, due: i64) {
+        self.skip(due);
+        self.note_missed(self.periods[period].after, due);
     }
 
-    fn miss(&mut self, due: i64) {
-        self.skip(due);
-        self.note_missed(due);
-        let before = self.periods[0].after;
+    /// There is no tick between the two times.
+    fn note_missed(&mut self, before: i64, due: i64) {
+        (self.has_failed, self.last_missed) = (true, self.last_missed.max(Some(due)));
         let from = self.missed.pop_front_if(|(_, last)| *last == before).map_or(before, |it| it.0);
         self.missed.push_front((from, due));
         self.missed.truncate(MISSED_STRETCHES_MAX);

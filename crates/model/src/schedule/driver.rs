@@ -248,7 +248,7 @@ impl ScheduleModel {
         let grant = Some(Grant::default());
         let result = change(
             &mut schedule,
-            World { now, counts, may_start: true, grant, open_place: &|it| it },
+            World { now, counts, may_start: true, grant, open_place: &|it| it, unready: &[] },
         );
         if schedule != *state.original.schedule {
             if self.flaw == Some(Flaw::TimeOfDay) {

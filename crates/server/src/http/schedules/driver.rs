@@ -17,7 +17,7 @@ use waypoint_api::{Overlap, Problem};
 use waypoint_node::NodeMetrics;
 use waypoint_place::schedules::{ScheduleCommand, ScheduleReply, TickName};
 use waypoint_place::{Command, Name, PlaceId, VERSION_16};
-use waypoint_schedule::{Counts, Expiry, Schedule, Stage, World};
+use waypoint_schedule::{Counts, Expiry, Run, Schedule, Stage, World};
 
 use super::clock::AgreedClock;
 use super::silence::Silences;
@@ -237,8 +237,9 @@ fn pause_after(schedule: &Schedule, time: f64, unchanged_for: Duration) -> Durat
         (count(Stage::Running) > 0).then(|| (unchanged_for / 4).clamp(PAUSE_MIN, PAUSE_MAX));
     let held =
         Some(count(Stage::Held)).filter(|it| *it > 0).map(|it| HELD_INTERVAL + PAUSE_MIN * it);
-    // It may have come due since the last step, or wait for the cluster to be resumed.
-    let waiting = schedule.has_ticks_due(now).then(|| unchanged_for.clamp(PAUSE_MIN, PAUSE_MAX));
+    // It may have come due since the last step, or wait for its place or for the cluster to be resumed.
+    let is_waiting = schedule.has_ticks_due(now) || schedule.runs.iter().any(Run::is_waiting);
+    let waiting = is_waiting.then(|| unchanged_for.clamp(PAUSE_MIN, PAUSE_MAX));
     let times = schedule.next_due(now).into_iter().chain(expiry).map(until);
     times.chain(running).chain(held).chain(waiting).fold(SLEEP_MAX, Duration::min)
 }
@@ -314,27 +315,33 @@ impl Tended {
             (Schedule::clone(&self.schedule()), *self.last_start.lock());
         let recall = |it: &mut Schedule| last_start.map(|(due, time)| it.recall_start(due, time));
         recall(&mut schedule);
-        let ticks = call.in_world_of(name, now, counts, |world| schedule.foresee(world));
         // Each batch has registrars of its own, and ticks that may overlap are not to wait for those of another.
         let may_overlap = schedule.settings().is_some_and(|it| it.overlap == Overlap::Allow);
         let check = async |(due, place)| {
             let batch = TickName { schedule: name, due }.batch();
-            match may_overlap {
+            let checked = match may_overlap {
                 true => call.ask(place, Command::Ping).await.map(drop),
                 false => call.state_if_ready(&batch, place).await.map(drop),
+            };
+            if checked.is_err_and(|problem| may_pass(&problem)) { Err(place) } else { Ok(()) }
+        };
+        let mut unready = Vec::new();
+        let ticks = loop {
+            let foresee = |world: &World<'_>| schedule.foresee(&world.without(&unready));
+            let mut ticks = call.in_world_of(name, now, counts, foresee);
+            // A node that has heard of `finalize` first may have stored a run that waits.
+            ticks.retain(|(_, place)| !unready.contains(place));
+            match try_join_all(ticks.iter().copied().map(check)).await {
+                Ok(_) => break ticks,
+                Err(place) => unready.push(place),
             }
         };
-        let checked = try_join_all(ticks.iter().copied().map(check)).await;
-        let is_ready = !checked.is_err_and(|problem| may_pass(&problem));
-        if let Some((due, _)) = ticks.last().filter(|_| is_ready) {
+        if let Some((due, _)) = ticks.last() {
             *self.last_start.lock() = Some((*due, call.now()));
         }
         self.change(|schedule| {
             recall(schedule);
-            call.in_world_of(name, now, counts, |world| {
-                let (may_start, grant) = (world.may_start && is_ready, world.grant.clone());
-                schedule.advance(&World { may_start, grant, ..*world })
-            })
+            call.in_world_of(name, now, counts, |world| schedule.advance(&world.without(&unready)))
         })
         .await
     }

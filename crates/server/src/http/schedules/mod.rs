@@ -103,6 +103,7 @@ impl Call {
                 }),
         };
         let open_place = &|place| open_place(&map, place);
-        act(&World { now, counts, may_start: map.restoration.is_none(), grant, open_place })
+        let may_start = map.restoration.is_none();
+        act(&World { now, counts, may_start, grant, open_place, unready: &[] })
     }
 }
