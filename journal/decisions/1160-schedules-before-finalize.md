@@ -9,7 +9,7 @@ The fixes of CD3, CD5 and CD7 used format 16, so all three remained in a cluster
 | Store `begin_by` in format 15 too, since release 0.4 ignores unknown fields | A driver of 0.4 makes the batch without clearing it. `pause` would then skip a tick that has a batch, and nobody would finish that. |
 | **Start a tick only once its place and its batch's registrars have answered** | Chosen. Until then it is not a run at all, which both releases take for waiting. It costs each tick one more round of questions. |
 
-Under `--overlap allow` only the place is asked. Ticks start in order, so one whose registrar is down would hold up all the others, which release 0.4 ran.
+Under `--overlap allow` only the place is asked. The ticks of one setting start in order, so one whose registrar is down would hold up all the others, which release 0.4 ran.
 
 That leaves those registrars, and the moment between the answers and the batch, which is why format 16 stores the leave instead.
 
@@ -20,7 +20,7 @@ That leaves those registrars, and the moment between the answers and the batch, 
 | Refuse the command there | A client that knows only that node could not pause a schedule. |
 | **The median of its own clock and the times in the metrics of the keeper's nodes** | Chosen. Every release sends those. |
 
-Such a time is the node's clock at its start plus the time since, so it misses a clock that was mended later. That is why it does not replace `ReadTimeOfDay`.
+In release 0.4 such a time is the node's clock at its start plus the time since, so it misses a clock that was mended later. That was DA9. This release sends the clock as it is, and takes the old kind only for a bound.
 
 ## Ticks while the keeper is down (KB26) are still open
 

@@ -64,6 +64,14 @@ impl Tally {
 }
 
 impl HistoryPage {
+    /// A reader that wants no steps asks for those since this one.
+    pub const NO_STEPS: u64 = u64::MAX;
+
+    /// The answer to such a reader. With no steps to align, its time can follow a clock that has been set.
+    pub fn without_steps(now: Timestamp) -> HistoryPage {
+        HistoryPage { now, from: Self::NO_STEPS, until: Self::NO_STEPS, ..HistoryPage::default() }
+    }
+
     pub fn step_of(time: Timestamp) -> u64 {
         time.0 / STEP_MICROS
     }

@@ -6,7 +6,7 @@ use waypoint_map::METADATA_GROUP;
 
 use super::Node;
 use crate::disk::Room;
-use crate::metrics::{NodeMetrics, Unreachable};
+use crate::metrics::{HistoryPage, NodeMetrics, Unreachable};
 use crate::replica::UNFIT_FOR;
 
 const RECENT: Duration = Duration::from_secs(5);
@@ -20,11 +20,14 @@ impl Node {
     /// The same without history, for a caller that polls. It seldom waits for a replica that is running, which would hold
     /// up the whole node, so a busy one's figures may be a few seconds old.
     pub fn recent_metrics(&mut self) -> NodeMetrics {
-        self.gather_metrics(u64::MAX, RECENT)
+        self.gather_metrics(HistoryPage::NO_STEPS, RECENT)
     }
 
     fn gather_metrics(&mut self, since: u64, age_max: Duration) -> NodeMetrics {
-        let history = self.history.page(self.now.moment, since);
+        let history = match since {
+            HistoryPage::NO_STEPS => HistoryPage::without_steps(self.now.wall_clock),
+            _ => self.history.page(self.now.moment, since),
+        };
         let (view, peers) = (self.view(), &self.peers);
         let (mut leaderless, mut led) = (Vec::new(), Vec::new());
         let mut launches = waypoint_place::LaunchCounts::default();

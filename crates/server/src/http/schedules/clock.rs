@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use waypoint_api::{Code, Problem};
-use waypoint_node::NodeMetrics;
+use waypoint_node::{HistoryPage, NodeMetrics};
 use waypoint_place::schedules::{ScheduleCommand, ScheduleReply};
 use waypoint_place::{Timestamp, VERSION_16};
 
@@ -58,20 +58,28 @@ impl Call {
         }
     }
 
-    /// Before format 16, another node tells only what its clock would show if it had not been set since the node started.
-    /// This can go when format 15 does.
+    /// Before format 16, another node tells its time only in its metrics. This can go when format 15 does.
     async fn times_at_keepers_nodes(&self) -> Option<[Timestamp; 2]> {
         let (node, keeper) = (&self.gateway.node, self.directory().resolve(self.first_keeper()));
         let others = Vec::from_iter(node.map().members(keeper).filter(|it| *it != self.gateway.me));
         let read_lead = async |other| {
-            let metrics = timeout(READ_TIMEOUT, node.metrics_of(other, u64::MAX)).await.ok()??;
-            Some(metrics.history.now.0 as i64 - wall_clock().0 as i64)
+            let asking = node.metrics_of(other, HistoryPage::NO_STEPS);
+            let page = timeout(READ_TIMEOUT, asking).await.ok()??.history;
+            let lead = page.now.0 as i64 - wall_clock().0 as i64;
+            // Release 0.4 tells what its clock would show if it had not been set since its start. Ours may be the truth.
+            Some(match page.from {
+                HistoryPage::NO_STEPS => [lead; 2],
+                _ => [lead.min(0), lead.max(0)],
+            })
         };
         let read = join_all(others.iter().copied().map(read_lead)).await;
-        let mut leads = Vec::from_iter(read.into_iter().flatten().chain([0]));
-        leads.sort_unstable();
-        let middle = [leads[(leads.len() - 1) / 2], leads[leads.len() / 2]];
-        (leads.len() > 1 || others.is_empty())
+        let mut leads = Vec::from_iter(read.into_iter().flatten().chain([[0; 2]]));
+        let count = leads.len();
+        let middle = [0, 1].map(|bound| {
+            leads.sort_unstable_by_key(|it| it[bound]);
+            leads[(count - 1 + bound) / 2][bound]
+        });
+        (count > 1 || others.is_empty())
             .then(|| middle.map(|lead| Timestamp(wall_clock().0.saturating_add_signed(lead))))
     }
 
