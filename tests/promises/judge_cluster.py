@@ -90,10 +90,16 @@ def crashes(events, check, _timeline):
         )
 
 
-def was_dropped_by_a_first_try(done, events):
+def found_nothing_to_drop(done):
     is_gone = done["args"][:2] == ["table", "drop"] and "there is no table" in done["err"]
-    is_gone |= done["args"][:2] == ["schedule", "delete"] and "there is no schedule" in done["err"]
-    return is_gone and any(each["args"] == done["args"] for each in events["first try"])
+    return is_gone or (
+        done["args"][:2] == ["schedule", "delete"] and "there is no schedule" in done["err"]
+    )
+
+
+def was_dropped_by_a_first_try(done, events):
+    tries = (each for each in events["first try"] if each["args"] == done["args"])
+    return found_nothing_to_drop(done) and any(not found_nothing_to_drop(each) for each in tries)
 
 
 def commands(events, check, timeline):
