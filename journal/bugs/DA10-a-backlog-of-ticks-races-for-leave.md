@@ -11,5 +11,6 @@ Release 0.4 took 0.8 to 4.4 s of CPU, the build before the fix of [CD5](CD5-a-ti
 **Fix.** `begin_tick` belongs to `Tended`, and writes in turn like every other change of the driver. So a command races with one writer.
 
 **Cost.** The ticks of a backlog get their leave one after another. Each still writes the whole schedule three times, where release 0.4 wrote it twice.
+On a busy machine the 240 ticks then took 4.2 s of CPU, and `schedule set` 1.5 s.
 
 **Test.** `tick_backlogs:four-hours` in `tests/cases/` compares the CPU of 240 ticks with that of 15. Its control is not finalized.
