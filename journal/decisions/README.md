@@ -454,3 +454,4 @@
 | [1141](1141-why-steps-ran-again.md) | Why steps ran again |
 | [1142](1142-why-leaderships-moved.md) | Why leaderships moved |
 | [1143](1143-fetching-a-replica.md) | Fetching a replica before it runs |
+| [1180](1180-launches-go-out-by-home.md) | Launches go out by home |
