@@ -299,8 +299,8 @@ fn a_tick_that_is_too_old_holds_up_no_other_although_its_place_is_silent() {
 fn a_waiting_tick_that_only_fast_clocks_have_made_too_old_comes_due_again() {
     let mut schedule = set_at(0, every_ten_seconds(Overlap::Wait));
     schedule.advance(&world(20));
-    schedule.advance(&world(500_000));
-    assert!(run_all(&mut schedule, 35).starts_with(&[499_900, 10, 20, 30]));
+    assert_eq!(run_all(&mut schedule, 500_000).len(), 11);
+    assert_eq!(run_all(&mut schedule, 35), [10, 20, 30]);
 }
 
 #[test]
