@@ -21,6 +21,7 @@ const WINDOW_BYTES: usize = 48;
 /// The table covers 256 MiB of data, and takes 2 MiB of memory.
 const SLOTS: usize = 1 << 18;
 const POSITION_BITS: u32 = 40;
+const READ_TOGETHER: usize = 3;
 
 #[derive(Clone, Copy)]
 pub struct Anchor {
@@ -86,6 +87,21 @@ impl Anchors {
     pub fn find(&self, anchor: Anchor) -> Option<usize> {
         let slot = self.0.get()?[anchor.slot()].load(Relaxed);
         (slot >> POSITION_BITS == anchor.tag()).then_some((slot % (1 << POSITION_BITS)) as usize)
+    }
+
+    /// The anchors of the blocks from `start` on, each with what [`Anchors::find`] says of it. A slot is seldom in the
+    /// processor's cache, so a few are read together.
+    pub fn of_blocks(
+        &self,
+        data: &[u8],
+        start: usize,
+    ) -> impl Iterator<Item = (Anchor, Option<usize>)> {
+        let group = move |start| {
+            let blocks: [_; READ_TOGETHER] =
+                std::array::from_fn(|block| Anchor::of_block(data, start + block * STRIDE_BYTES));
+            blocks.map(|anchor| Some((anchor?, self.find(anchor?))))
+        };
+        (start..).step_by(READ_TOGETHER * STRIDE_BYTES).flat_map(group).map_while(|found| found)
     }
 
     /// Records where these anchors are. Their offsets are relative to the position `start`.

@@ -30,7 +30,7 @@ use super::index::Location;
 use super::item::Key;
 use super::ring::{Excerpt, Ring};
 use super::segment::Segment;
-use crate::anchors::{Anchor, Anchors, STRIDE_BYTES};
+use crate::anchors::{Anchor, Anchors};
 
 const REFERENCE_BYTES_MIN: usize = 256;
 
@@ -134,37 +134,45 @@ impl Search<'_> {
     /// anchors of the remaining bytes get the offsets that they have once the referenced parts are cut out.
     fn find_references(&mut self, fields_bytes: usize, data: &[u8]) -> usize {
         self.references.clear();
-        let (mut block, mut referenced_to, mut referenced_bytes) = (0, 0, 0);
+        let (mut referenced_to, mut referenced_bytes) = (0, 0);
         let first_new = self.anchors.len();
-        while data.len() >= ENTRY_BYTES_MIN
-            && let Some(anchor) = Anchor::of_block(data, block)
-        {
-            let Some(reference) = self.reference_around(anchor, data, referenced_to) else {
-                self.anchors.push(anchor.moved_to(anchor.offset - referenced_bytes));
-                block += STRIDE_BYTES;
-                continue;
-            };
+        while data.len() >= ENTRY_BYTES_MIN {
+            let mut blocks = self.referable.anchors.of_blocks(data, referenced_to);
+            let found = blocks.find_map(|(anchor, hint)| {
+                let reference = hint.and_then(|hint| {
+                    self.referable.reference_around(self.ring, anchor, hint, data, referenced_to)
+                });
+                if reference.is_none() {
+                    self.anchors.push(anchor.moved_to(anchor.offset - referenced_bytes));
+                }
+                reference
+            });
+            let Some(reference) = found else { break };
             let Range { start, end } = reference.place;
             let kept_bytes = start - referenced_bytes;
             let kept = self.anchors[first_new..].partition_point(|it| it.offset < kept_bytes);
             self.anchors.truncate(first_new + kept);
             referenced_bytes += end - start;
-            (block, referenced_to) = (end, end);
+            referenced_to = end;
             let place = fields_bytes + start..fields_bytes + end;
             self.references.push(Reference { place, ..reference });
         }
         referenced_bytes
     }
+}
 
+impl Referable {
+    /// `hint` is the position in the ring at which the anchor was last seen.
     fn reference_around(
         &self,
+        ring: &Ring,
         anchor: Anchor,
+        hint: usize,
         data: &[u8],
         referenced_to: usize,
     ) -> Option<Reference> {
-        let Referable { anchors, oldest_segment } = &self.referable;
         let compare = |Excerpt { segment, offset, before, after }: Excerpt<'_>| {
-            oldest_segment.filter(|oldest| segment >= *oldest)?;
+            self.oldest_segment.filter(|oldest| segment >= *oldest)?;
             let back_bytes = common_suffix(before, &data[referenced_to..anchor.offset]);
             let on_bytes = common_prefix(after, &data[anchor.offset..]);
             (on_bytes > 0 && back_bytes + on_bytes >= REFERENCE_BYTES_MIN).then_some(Reference {
@@ -173,7 +181,7 @@ impl Search<'_> {
                 offset: offset - back_bytes,
             })
         };
-        self.ring.read(anchors.find(anchor)?, compare)?
+        ring.read(hint, compare)?
     }
 }
 

@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use memchr::memmem;
 use waypoint_place::{common_prefix, common_suffix};
 
 use super::originals::{Original, Originals};
@@ -67,8 +66,38 @@ fn extend(original: &[u8], at: usize, frame: &[u8], unmatched: Range<usize>) -> 
 fn after(repeat: &Repeat, original: &[u8], frame: &[u8]) -> Option<Repeat> {
     let (done, from) = (repeat.place.end, repeat.start + repeat.place.len());
     GAPS.into_iter().find_map(|gap| {
-        let key = frame.get(done + gap..)?.get(..KEY_BYTES)?;
+        let key = frame.get(done + gap..)?.first_chunk()?;
         let near = &original[from..original.len().min(from + 2 * (gap + KEY_BYTES))];
-        extend(original, from + memmem::find(near, key)?, frame, done..done + gap)
+        extend(original, from + position_of(key, near)?, frame, done..done + gap)
     })
+}
+
+/// `memmem` would take longer to prepare than this takes to search. It passes over a run of positions at a time, unless
+/// one has both the key's first byte and its last.
+fn position_of(key: &[u8; KEY_BYTES], near: &[u8]) -> Option<usize> {
+    const RUN: usize = 16;
+    let may_match = |start: &usize| {
+        let Some(run) = near[*start..].first_chunk::<{ RUN + KEY_BYTES - 1 }>() else {
+            return true;
+        };
+        let ends = run.iter().zip(&run[KEY_BYTES - 1..]);
+        ends.fold(false, |any, (first, last)| {
+            any | (*first == key[0]) & (*last == key[KEY_BYTES - 1])
+        })
+    };
+    let starts = (0..near.len()).step_by(RUN).filter(may_match);
+    starts
+        .flat_map(|start| start..start + RUN)
+        .find(|at| near.get(*at..).and_then(<[u8]>::first_chunk) == Some(key))
+}
+
+#[cfg(test)]
+#[test]
+fn a_key_is_found_where_it_first_is() {
+    let mut random = fastrand::Rng::with_seed(1);
+    for _ in 0..2000 {
+        let near = Vec::from_iter((0..random.usize(..200)).map(|_| u8::from(random.u8(..12) == 0)));
+        let key = std::array::from_fn(|_| u8::from(random.u8(..24) == 0));
+        assert_eq!(position_of(&key, &near), near.windows(KEY_BYTES).position(|it| it == key));
+    }
 }

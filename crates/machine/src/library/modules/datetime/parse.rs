@@ -67,13 +67,17 @@ impl Rest<'_> {
 
     #[inline(always)]
     fn iso_date(&mut self) -> Option<i64> {
+        let first = u64::from_le_bytes(*self.0.first_chunk()?);
         let (digits, rest) = match *self.0 {
-            [a, b, c, d, b'-', e, f, b'-', g, h, ref rest @ ..] => ([a, b, c, d, e, f, g, h], rest),
-            _ => (*self.0.first_chunk()?, &self.0[8..]),
+            [_, _, _, _, b'-', _, _, b'-', tens, units, ref rest @ ..] => {
+                let day = u64::from(u16::from_le_bytes([tens, units]));
+                (first & 0xffff_ffff | first >> 8 & 0xffff << 32 | day << 48, rest)
+            }
+            _ => (first, &self.0[8..]),
         };
         // All eight are checked at once, and then added up in pairs.
         let each = |byte: u8| u64::from_le_bytes([byte; 8]);
-        let digits = u64::from_le_bytes(digits) ^ each(b'0');
+        let digits = digits ^ each(b'0');
         require((digits | digits.wrapping_add(each(6))) & each(0xf0) == 0)?;
         let [century, _, year, _, month, _, day, _] = (digits * 10 + (digits >> 8)).to_le_bytes();
         self.0 = rest;
@@ -99,7 +103,7 @@ pub(super) fn iso(heap: &mut Heap, kind: Kind, args: &[Value]) -> Option<Value> 
     if kind != Kind::Time {
         moment.days = rest.iso_date()?;
         if rest.0.is_empty() {
-            return moment.store(heap);
+            return moment.store_as(heap, Some(*class));
         }
         require(kind == Kind::DateTime)?;
         rest.take(b'T').or_else(|| rest.take(b' '))?;

@@ -203,6 +203,13 @@ fn bytes_equal(chunk: &[u8; 16], other: [u8; 16]) -> u32 {
     one.cmp_eq(other).move_mask() as u32
 }
 
+/// A bit for each quote and each backslash.
+#[inline(always)]
+fn quotes_and_escapes(chunk: &[u8; 16]) -> u16 {
+    let (bytes, each) = (bytemuck::cast::<_, i8x16>(*chunk), |byte: u8| i8x16::splat(byte as i8));
+    (bytes.cmp_eq(each(b'"')) | bytes.cmp_eq(each(b'\\'))).move_mask() as u16
+}
+
 /// A bit for each byte that is not a digit.
 #[inline(always)]
 fn non_digits(chunk: &[u8; 16]) -> u32 {
