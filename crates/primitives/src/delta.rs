@@ -14,8 +14,10 @@ const KEYS_MAX: usize = 4096;
 const STRIDE_BYTES_MIN: usize = 128;
 /// This many lookups take about a millisecond.
 const LOOKUPS_MAX: usize = 1 << 17;
-/// Equal stretches are compared this much at a time.
-const COMPARED_AT_ONCE: usize = 64;
+/// Equal stretches are compared in long runs, for which the processor fetches many lines at once, and then in short
+/// ones, which need no call.
+const LONG_RUN_BYTES: usize = 1024;
+const SHORT_RUN_BYTES: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delta(Vec<Piece>);
@@ -108,21 +110,23 @@ impl<'a> Search<'a> {
 
 /// How many bytes are the same at the start of both.
 pub fn common_prefix(left: &[u8], right: &[u8]) -> usize {
-    let runs = left.as_chunks::<COMPARED_AT_ONCE>().0.iter().zip(right.as_chunks().0);
-    let same = COMPARED_AT_ONCE * runs.take_while(|(left, right)| left == right).count();
-    let rest = left[same..].iter().zip(&right[same..]);
-    same + rest.take_while(|(left, right)| left == right).count()
+    fn whole_runs<const BYTES: usize>(left: &[u8], right: &[u8], from: usize) -> usize {
+        let runs = left[from..].as_chunks::<BYTES>().0.iter().zip(right[from..].as_chunks().0);
+        from + BYTES * runs.take_while(|(left, right)| left == right).count()
+    }
+    let same = whole_runs::<LONG_RUN_BYTES>(left, right, 0);
+    whole_runs::<1>(left, right, whole_runs::<SHORT_RUN_BYTES>(left, right, same))
 }
 
 /// How many are the same at the end.
 pub fn common_suffix(left: &[u8], right: &[u8]) -> usize {
-    let runs = left.as_rchunks::<COMPARED_AT_ONCE>().1.iter().rev();
-    let runs = runs.zip(right.as_rchunks().1.iter().rev());
-    let same = COMPARED_AT_ONCE * runs.take_while(|(left, right)| left == right).count();
-    // `skip` on these iterators would take a step for each byte.
-    let rest = left[..left.len() - same].iter().rev();
-    let rest = rest.zip(right[..right.len() - same].iter().rev());
-    same + rest.take_while(|(left, right)| left == right).count()
+    fn whole_runs<const BYTES: usize>(left: &[u8], right: &[u8], from: usize) -> usize {
+        let [left, right] = [left, right].map(|it| it[..it.len() - from].as_rchunks::<BYTES>().1);
+        let runs = left.iter().rev().zip(right.iter().rev());
+        from + BYTES * runs.take_while(|(left, right)| left == right).count()
+    }
+    let same = whole_runs::<LONG_RUN_BYTES>(left, right, 0);
+    whole_runs::<1>(left, right, whole_runs::<SHORT_RUN_BYTES>(left, right, same))
 }
 
 #[cfg(test)]
@@ -147,6 +151,19 @@ mod tests {
         let old = noise(0, 1 << 20);
         let new = [&noise(1, 9), &old[700_000..], &noise(2, 50_000), &old[3..600_000]].concat();
         assert!(stored_bytes(&old, new) < 50_100);
+    }
+
+    #[test]
+    fn a_common_stretch_ends_at_the_very_byte_that_differs() {
+        let old = noise(0, 2 * LONG_RUN_BYTES + 3 * SHORT_RUN_BYTES + 5);
+        for at in 0..old.len() {
+            let mut new = old.clone();
+            new[at] ^= 1;
+            assert_eq!(common_prefix(&old, &new), at);
+            assert_eq!(common_suffix(&old, &new), old.len() - at - 1);
+            assert_eq!(common_prefix(&old, &old[..at]), at);
+            assert_eq!(common_suffix(&old[at..], &old), old.len() - at);
+        }
     }
 
     #[test]

@@ -3,9 +3,11 @@
 
 mod shapes;
 
-use waypoint_compiler::Sources;
+use std::sync::Arc;
+
+use waypoint_compiler::{Sources, build};
 use waypoint_conformance::{corpus, programs_in, repository_path, setting, start_top_level};
-use waypoint_machine::{Budget, Machine, Stop};
+use waypoint_machine::{Budget, Machine, Program, Stop};
 
 /// The last is enough for most programs to end, and for the benchmarks to collect garbage.
 const FUELS: [u64; 8] = [17, 100, 333, 1_000, 3_001, 10_007, 50_021, 3_000_000];
@@ -34,6 +36,18 @@ def loops(first, stop, stride):
     for i in range(first, stop, stride):
         b = b * 1000 + a
     print(a, b, i)
+    a, b = 1, -7
+    for i in range(first, stop, stride):
+        a, b = b ^ a >> 2, (a - b) & 0xFFFF
+    for i in range(first, stop, stride):
+        b ^= i
+    for i in range(first, stop, stride):
+        b -= i
+    print(a, b)
+    a, b = 1, 2**50
+    for i in range(first, stop, stride):
+        a, b = b, a + b
+    print(a, b)
     try:
         for i in range(first, stop, stride):
             a = a + items[i]
@@ -54,7 +68,44 @@ loops(2**63 - 40, 2**63 - 3, 2)
 fn both_tiers_agree_on_straight_loops_at_every_amount_of_fuel() {
     let sources = Sources::single("loops.py", STRAIGHT_LOOPS);
     let mut start = start_top_level(&sources).expect("the program builds");
-    assert_eq!((1..9000).find_map(|fuel| difference(&mut start, fuel)), None);
+    assert_eq!((1..15_000).find_map(|fuel| difference(&mut start, fuel)), None);
+}
+
+/// The inner loop remembers a class method from one turn to the next. Here the class, or the method, then changes.
+const CLASS_METHODS: &str = "
+from datetime import date, datetime
+
+def read(classes):
+    found = []
+    for kind in classes:
+        found.append(kind.fromisoformat('2024-02-29'))
+    return found
+
+class Day(date):
+    pass
+
+def main():
+    lines = read([date, date, datetime, date, Day, Day])
+    for turn in range(4):
+        lines.append(Day.fromisoformat('20240301') > date(2024, 2, 29))
+        if turn == 1:
+            setattr(Day, 'fromisoformat', classmethod(lambda kind, text: date.min))
+    return repr(lines)
+";
+
+#[test]
+fn a_class_method_is_that_of_the_class_as_it_now_is() {
+    let sources = Sources::single("days.py", CLASS_METHODS);
+    let modules = build(&sources, Budget::default()).expect("the program builds").modules;
+    let program = Arc::new(Program::link(&modules).expect("its modules link"));
+    let start = || Machine::launch(program.clone(), "[]", &[0; 8], Budget::default()).unwrap();
+    let (leap, day) = ("datetime.date(2024, 2, 29)", "Day(2024, 2, 29)");
+    let moment = "datetime.datetime(2024, 2, 29, 0, 0)";
+    let lines =
+        format!("[{leap}, {leap}, {moment}, {leap}, {day}, {day}, True, True, False, False]");
+    let stop = format!("{:?}", start().run());
+    assert!(stop.contains(&lines), "{stop}");
+    assert_eq!(difference(&mut start(), 3_000_000), None);
 }
 
 #[test]

@@ -360,7 +360,9 @@ fn table(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 fn check_row(key: &str, json: &str) -> Result<()> {
     /// JSON may be nested 1,000 deep, and a scan adds two levels.
     const NESTING_MAX: usize = 998;
-    if super::row_bytes(key, json) > super::ROW_BYTES_MAX {
+    // No byte counts for more than six, so a small row need not be measured.
+    let may_be_large = 6 * (key.len() + json.len()) > super::ROW_BYTES_MAX;
+    if may_be_large && super::row_bytes(key, json) > super::ROW_BYTES_MAX {
         return Err(value_error("a row may have 33 MiB at most: split it into several"));
     }
     let (mut depth, mut is_in_string, mut bytes) = (0, false, json.bytes());

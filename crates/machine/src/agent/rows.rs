@@ -1,5 +1,7 @@
 //! The rows of a scan, as a host gives them to the machine.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::error::Result;
@@ -83,8 +85,13 @@ impl Rows {
     }
 
     #[inline]
-    pub(crate) fn extent_of_json(&self, at: usize) -> std::ops::Range<usize> {
+    pub(crate) fn extent_of_json(&self, at: usize) -> Range<usize> {
         self.ends[at][0] as usize..self.ends[at][1] as usize
+    }
+
+    #[inline]
+    pub(crate) fn extents_of_json(&self, rows: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+        self.ends[rows].iter().map(|[start, end]| *start as usize..*end as usize)
     }
 }
 

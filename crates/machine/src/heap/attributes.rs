@@ -184,6 +184,12 @@ impl Heap {
         self.class_cache.inherit();
     }
 
+    /// It changes whenever what has been looked up in a class may no longer be there.
+    #[inline(always)]
+    pub fn class_epoch(&self) -> u32 {
+        self.class_cache.epoch
+    }
+
     /// What a class, or the nearest of its bases that the program defined, has under this name.
     #[inline(always)]
     pub fn class_attribute(&self, class: Value, name: &str) -> Result<Option<Value>> {

@@ -6,7 +6,7 @@ use std::cell::Cell;
 
 use super::{Heap, LARGE_BYTES, OBJECT_BYTES, Object, PAIR_BYTES};
 use crate::error::Result;
-use crate::value::Value;
+use crate::value::{SHORT_STR_BYTES_MAX, Value};
 
 /// The allocator keeps smaller blocks for each thread itself.
 const SPARE_SLOTS_MIN: usize = 256;
@@ -23,7 +23,9 @@ impl Drop for Heap {
             for object in self.young.iter_mut().filter(|it| !it.surely_owns_nothing()) {
                 *object = Object::Free;
             }
-            self.young.drain(..).for_each(std::mem::forget);
+            // Forgetting a drain empties the vector without a look at its items.
+            std::mem::forget(self.young.drain(..));
+            self.young.clear();
             _ = SPARE_SLOTS.try_with(|spare| spare.set(std::mem::take(&mut self.young)));
         }
     }
@@ -44,7 +46,8 @@ impl Heap {
     /// A pair of a key and a value. It adds their size to `size_bytes`, which the caller pays.
     #[inline(always)]
     pub fn store_row(&mut self, key: &str, value: Value, size_bytes: &mut usize) -> Value {
-        let key = Value::short_str(key).unwrap_or_else(|| {
+        let short = if key.len() <= SHORT_STR_BYTES_MAX { Value::short_str(key) } else { None };
+        let key = short.unwrap_or_else(|| {
             let chars = if is_long_ascii(key.as_bytes()) { key.len() } else { key.chars().count() };
             *size_bytes += OBJECT_BYTES + key.len();
             self.store_with(|| Object::Str { text: key.into(), chars })
@@ -57,8 +60,11 @@ impl Heap {
 /// It has no loop for the last few bytes, and so needs at least 16.
 #[inline(always)]
 pub fn is_long_ascii(text: &[u8]) -> bool {
-    let Some(last) = text.last_chunk().copied().map(u128::from_le_bytes) else { return false };
-    let bits = text.as_chunks().0.iter().fold(last, |bits, it| bits | u128::from_le_bytes(*it));
+    let (Some((first, rest)), Some(last)) = (text.split_first_chunk(), text.last_chunk()) else {
+        return false;
+    };
+    let ends = u128::from_le_bytes(*first) | u128::from_le_bytes(*last);
+    let bits = rest.as_chunks().0.iter().fold(ends, |bits, it| bits | u128::from_le_bytes(*it));
     bits & u128::from_le_bytes([0x80; 16]) == 0
 }
 

@@ -299,6 +299,26 @@ impl Heap {
         }
     }
 
+    /// The same without any call, so it declines an object that has to be decoded, or that may have been copied.
+    #[inline(always)]
+    pub fn glance_quickly(&self, value: Value) -> Option<&Object> {
+        let id = value.as_object()?;
+        self.young.get(id.to_bits() as usize).or_else(|| match id.region() {
+            Region::Frozen if !self.module_state.may_have_copy(id) => {
+                self.program.objects.get(id.index())
+            }
+            Region::Restored => self.restored.decoded(id.index()),
+            _ => None,
+        })
+    }
+
+    /// The same for a young object only, with its address.
+    #[inline(always)]
+    pub fn young(&self, value: Value) -> Option<(Id, &Object)> {
+        let id = value.as_object()?;
+        Some((id, self.young.get(id.to_bits() as usize)?))
+    }
+
     #[inline(always)]
     fn peek_old(&self, id: Id) -> Option<&Object> {
         match id.region() == Region::Frozen && !self.module_state.may_have_copy(id) {
@@ -432,7 +452,7 @@ impl Heap {
     }
 
     /// Pays for copying, scanning or hashing so many bytes.
-    #[inline]
+    #[inline(always)]
     pub fn charge_bytes(&self, bytes: usize) -> Result<()> {
         self.charge(bytes / BYTES_PER_FUEL)
     }

@@ -81,6 +81,13 @@ impl Instance {
             .then(|| (-magnitude, small))
     }
 
+    /// The ordinal of a packed date.
+    #[inline(always)]
+    pub fn days_of_date(&self) -> Option<i32> {
+        let [head, _] = self.payload.spare_bits()?;
+        (head as u8 == Kind::Date as u8 + 1).then_some((head >> 24) as i32)
+    }
+
     /// Whether it is packed, and refers to nothing but its class.
     #[inline(always)]
     pub fn is_self_contained(&self) -> bool {

@@ -144,14 +144,18 @@ impl Heap {
     #[inline(always)]
     pub fn unread_field(&mut self, container: Value, key: Value) -> Option<Option<Value>> {
         let id = container.as_object()?;
-        let Unread { sheet, first_cell, .. } = *self.unread(id)?;
-        self.read_field(id, sheet, first_cell, key).map(|it| (!it.is_unbound()).then_some(it))
+        self.read_field(id, *self.unread(id)?, key).map(|it| (!it.is_unbound()).then_some(it))
     }
 
-    /// A field that is missing is unbound.
     #[inline(never)]
-    fn read_field(&mut self, id: Id, sheet: u32, first_cell: u32, name: Value) -> Option<Value> {
-        let (sheet, first) = (self.sheets.all.get(sheet as usize)?.as_ref()?, first_cell as usize);
+    fn read_field(&mut self, id: Id, row: Unread, name: Value) -> Option<Value> {
+        self.field_of(id, row, name)
+    }
+
+    /// The same, given the row at this address. A field that is missing is unbound.
+    #[inline(always)]
+    pub fn field_of(&mut self, id: Id, row: Unread, name: Value) -> Option<Value> {
+        let (sheet, first) = (self.sheets.of(&row)?, row.first_cell as usize);
         if let Some(position) = self.hinted_position(&sheet.names, name)
             && name.is_short_str()
             && let Some(cell) = sheet.cells.get(first + 1 + position)

@@ -102,12 +102,19 @@ pub fn operate(heap: &mut Heap, op: Op, operands: &[Value]) -> Option<Value> {
     }
 }
 
-/// `Call` and `CallMethod`. `LoadMethod` leaves a gap if there is no receiver.
+/// `Call` and `CallMethod`.
 #[inline(always)]
 pub fn call_of(heap: &mut Heap, operands: &[Value]) -> Option<Value> {
+    let (callee, arguments) = callee_and_arguments(operands)?;
+    call(heap, callee, arguments)
+}
+
+/// `LoadMethod` leaves a gap if there is no receiver.
+#[inline(always)]
+pub fn callee_and_arguments(operands: &[Value]) -> Option<(Value, &[Value])> {
     match operands {
-        [callee, gap, arguments @ ..] if gap.is_unbound() => call(heap, *callee, arguments),
-        [callee, arguments @ ..] => call(heap, *callee, arguments),
+        [callee, gap, arguments @ ..] if gap.is_unbound() => Some((*callee, arguments)),
+        [callee, arguments @ ..] => Some((*callee, arguments)),
         [] => None,
     }
 }

@@ -9,11 +9,13 @@ use super::operator::{compare, float_arithmetic, truth};
 use super::registers::{Instruction, Jump, NO_ENTRY, Position, Registers, Slot};
 use super::{FUEL_MARGIN, Sprint, bound, require};
 use crate::bytecode::{BinaryOp, Comparison};
-use crate::heap::{BYTES_PER_FUEL, Heap, OBJECT_BYTES, Object};
+use crate::heap::{BYTES_PER_FUEL, Heap, Id, OBJECT_BYTES, Object, Region};
 use crate::interpreter::common::{self, take_next};
+use crate::interpreter::price::NATIVE_CALL_FUEL;
 use crate::interpreter::stand_in::is_same_object;
 use crate::library::modules::decimal;
 use crate::library::number::small_binary;
+use crate::library::shortcut::Shortcut;
 use crate::value::Value;
 
 /// The stack must have room for so many slots above the frame's base. Then no [`Slot`] is out of bounds.
@@ -48,6 +50,17 @@ struct Context<'a> {
     /// With this much the frame can run straight to its end, so only a jump looks at the fuel.
     fuel_min: u64,
     exit: Exit,
+    last_class_method: Option<ClassMethod>,
+}
+
+/// A class method of a frozen class, such as `date.fromisoformat`, which a loop would otherwise look up at each turn.
+#[derive(Clone, Copy)]
+struct ClassMethod {
+    /// The instruction that found it, and the [`Heap::class_epoch`] then.
+    at: usize,
+    epoch: u32,
+    class: Id,
+    function: Id,
 }
 
 impl Sprint<'_> {
@@ -68,6 +81,7 @@ impl Sprint<'_> {
             credit: (self.fuel - fuel_min) as i64 + self.pc as i64,
             fuel_min,
             exit: Exit::Untried,
+            last_class_method: None,
         };
         let at = run(slots, &registers.code, entry as usize, &mut context);
         let Position { pc, top, .. } = registers.positions[at];
@@ -132,11 +146,22 @@ impl Context<'_> {
 
     /// The commonest case of [`Context::binary`], whose price is known beforehand. Two integers come here only
     /// if their result overflows, and then it does here too.
-    #[inline(never)]
+    #[inline(always)]
     fn money(&mut self, op: BinaryOp, left: Value, right: Value) -> Option<Value> {
+        match op {
+            BinaryOp::Add => self.money_by(|| BinaryOp::Add, left, right),
+            BinaryOp::Subtract => self.money_by(|| BinaryOp::Subtract, left, right),
+            BinaryOp::Multiply => self.money_by(|| BinaryOp::Multiply, left, right),
+            _ => None,
+        }
+    }
+
+    /// Each operator has a copy of its own.
+    #[inline(never)]
+    fn money_by(&mut self, op: impl Fn() -> BinaryOp, left: Value, right: Value) -> Option<Value> {
         const FUEL: i64 = (decimal::SMALL_FUEL + OBJECT_BYTES / BYTES_PER_FUEL) as i64;
         require(self.credit >= FUEL)?;
-        let (class, packed) = decimal::exact_result(self.heap, op, left, right)?;
+        let (class, packed) = decimal::exact_result(self.heap, op(), left, right)?;
         let value = self.heap.new_packed_freely(class, packed)?;
         self.credit -= FUEL;
         Some(value)
@@ -145,6 +170,43 @@ impl Context<'_> {
     #[inline(never)]
     fn call(&mut self, at: usize, operands: &[Value]) -> Option<Value> {
         self.pay(at, |heap, _| common::call_of(heap, operands))
+    }
+
+    /// The same, for a function that has this shortcut, and is given all its parameters in order.
+    #[inline(never)]
+    fn call_shortcut(
+        &mut self,
+        at: usize,
+        shortcut: Shortcut,
+        arguments: &[Value],
+    ) -> Option<Value> {
+        self.pay(at, |heap, _| heap.pay(NATIVE_CALL_FUEL).and_then(|()| shortcut(heap, arguments)))
+    }
+
+    #[inline(always)]
+    fn method(&mut self, at: usize, object: Value, name: u32) -> Option<[Value; 2]> {
+        let frozen = object.as_object().filter(|id| id.region() == Region::Frozen);
+        if let (Some(id), Some(last)) = (frozen, &self.last_class_method)
+            && (last.at, last.class, last.epoch) == (at, id, self.heap.class_epoch())
+        {
+            return Some([Value::object(last.function), object]);
+        }
+        let [function, receiver] = method(self.heap, object, *self.constants.get(name as usize)?)?;
+        if let Some(class) = frozen
+            && receiver == object
+        {
+            self.remember_if_class_method(at, class, function);
+        }
+        Some([function.by_words(), receiver.by_words()])
+    }
+
+    #[inline(never)]
+    fn remember_if_class_method(&mut self, at: usize, class: Id, function: Value) {
+        if let Some(Object::Class(_)) = self.heap.glance(Value::object(class)) {
+            let epoch = self.heap.class_epoch();
+            let found = |function| ClassMethod { at, epoch, class, function };
+            self.last_class_method = function.as_object().map(found);
+        }
     }
 
     #[inline(never)]
@@ -261,14 +323,20 @@ impl Dash<'_, '_> {
             Item(to, a, key) => self.item(to, self.get(a), self.get(key)),
             ItemConstant(to, a, key) => {
                 let (container, key) = (self.get(a), self.constant(key)?);
-                let found = match self.heap().glance(container) {
-                    Some(Object::Dict(dict)) if key.is_short_str() => {
+                let found = match self.heap().young(container) {
+                    Some((id, &Object::Unread(row))) => self.context.heap.field_of(id, row, key),
+                    Some((_, Object::Dict(dict))) if key.is_short_str() => {
                         self.heap().lookup_name(dict, key)
                     }
-                    Some(Object::Unread(_)) => self.context.heap.unread_item(container, key),
-                    _ => None,
+                    Some(_) => None,
+                    None => match self.heap().glance(container) {
+                        Some(Object::Dict(dict)) if key.is_short_str() => {
+                            self.heap().lookup_name(dict, key)
+                        }
+                        _ => None,
+                    },
                 };
-                if let Some(value) = found {
+                if let Some(value) = found.and_then(bound) {
                     return self.set(to, value);
                 }
                 self.item(to, container, key)
@@ -291,9 +359,9 @@ impl Dash<'_, '_> {
                 self.pass()
             }
             Method(to, a, name) => {
-                let [function, receiver] = method(self.heap(), self.get(a), self.constant(name)?)?;
-                self.slots[usize::from(to.wrapping_add(1))] = receiver.by_words();
-                self.set(to, function.by_words())
+                let [function, receiver] = self.context.method(self.at, self.get(a), name)?;
+                self.slots[usize::from(to.wrapping_add(1))] = receiver;
+                self.set(to, function)
             }
             UnpackPair(first, second, pair) => {
                 let [one, other] = *common::unpacked(self.heap(), self.get(pair))? else {
@@ -322,12 +390,16 @@ impl Dash<'_, '_> {
                 }
             }
             Call(to, callee, last) => {
-                if let Some(Object::Function(it)) = self.heap().glance(self.get(callee))
-                    && self.heap().program().routine(it.routine).shortcut.is_none()
-                {
-                    return self.context.decline();
-                }
                 let operands = self.slots.get(usize::from(callee)..usize::from(last) + 1)?;
+                if let Some(Object::Function(it)) = self.heap().glance(self.get(callee)) {
+                    let routine = self.heap().program().routine(it.routine);
+                    let Some(shortcut) = routine.shortcut else { return self.context.decline() };
+                    let (_, arguments) = common::callee_and_arguments(operands)?;
+                    if arguments.len() == routine.plain_arity {
+                        let value = self.context.call_shortcut(self.at, shortcut, arguments)?;
+                        return self.set(to, value);
+                    }
+                }
                 let value = self.context.call(self.at, operands)?;
                 self.set(to, value)
             }

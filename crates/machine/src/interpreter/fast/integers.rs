@@ -32,8 +32,7 @@ pub(super) struct IntegerLoop {
     operands: Box<[Slot]>,
     /// That of a `for` loop, which must be over a range.
     iterator: Option<Slot>,
-    /// Whether it is a `for` loop whose only jump is the one at its end.
-    is_straight: bool,
+    straight: Option<Straight>,
 }
 
 /// The slot for the result comes first. The left operand is the accumulator.
@@ -47,9 +46,15 @@ enum Step {
     /// The accumulator is the key, and this slot has the container.
     Item(Slot, Slot),
     Add(Slot, Slot),
+    Subtract(Slot, Slot),
     Multiply(Slot, Slot),
+    Xor(Slot, Slot),
+    /// Exchanges two slots, of which the accumulator has the first.
+    Swap(Slot, Slot),
     Binary(Slot, BinaryOp, Slot),
     AddConstant(Slot, i64),
+    Mask(Slot, i64),
+    ShiftRight(Slot, i64),
     /// Multiplies by one constant, and then adds another.
     Scale(Slot, i64, i64),
     Quotient(Slot, Divisor),
@@ -129,10 +134,8 @@ impl IntegerLoop {
         used.dedup();
         let (variables, operands) =
             used.split_at(used.partition_point(|it| u32::from(*it) < positions[head].top));
-        let is_straight = matches!(steps[..], [.., Step::Again(..) | Step::AgainAsItIs(..)])
-            && steps.iter_mut().all(|it| it.jump().is_none());
         Some(IntegerLoop {
-            is_straight,
+            straight: Straight::of(&steps),
             steps: steps.into(),
             origins: origins.into(),
             variables: variables.into(),
@@ -167,7 +170,7 @@ impl IntegerLoop {
         }
         self.operands.iter().for_each(|it| slots[usize::from(*it)] = Value::int(0));
         let mut progress = Progress { heap, steps: &self.steps, counter, credit: *credit };
-        let left = if self.is_straight { take_straight_turns(slots, &mut progress) } else { None };
+        let left = self.straight.as_ref().and_then(|it| it.take_turns(slots, &mut progress));
         let at = self.steps.len() - left.unwrap_or_else(|| take_turns(slots, &mut progress));
         (counter, *credit) = (progress.counter, progress.credit);
         if let Some(state) = iterator.and_then(|it| heap.young_iterator(it)) {
@@ -188,13 +191,16 @@ fn translate(routine: &Routine, instruction: Instruction) -> Option<(Option<Slot
         I::Item(to, container, key) => (Some(key), Step::Item(to, container)),
         I::Add(to, a, b) => (Some(a), Step::Add(to, b)),
         I::Multiply(to, a, b) => (Some(a), Step::Multiply(to, b)),
-        I::Subtract(to, a, b) => (Some(a), Step::Binary(to, BinaryOp::Subtract, b)),
-        I::Xor(to, a, b) => (Some(a), Step::Binary(to, BinaryOp::Xor, b)),
+        I::Subtract(to, a, b) => (Some(a), Step::Subtract(to, b)),
+        I::Xor(to, a, b) => (Some(a), Step::Xor(to, b)),
+        I::Swap(one, other) => (Some(one), Step::Swap(one, other)),
         I::Binary(_, BinaryOp::Divide, ..) | I::BinaryConstant(_, BinaryOp::Divide, ..) => {
             return None;
         }
         I::Binary(to, op, a, b) => (Some(a), Step::Binary(to, op, b)),
         I::WithInt(to, IntOp::Add, a, b) => (Some(a), Step::AddConstant(to, b)),
+        I::WithInt(to, IntOp::And, a, b) => (Some(a), Step::Mask(to, b)),
+        I::WithInt(to, IntOp::ShiftRight, a, b) => (Some(a), Step::ShiftRight(to, b)),
         I::WithInt(to, IntOp::Multiply, a, b) => (Some(a), Step::Scale(to, b, 0)),
         I::WithInt(to, IntOp::FloorDivide, a, b @ 2..) => {
             (Some(a), Step::Quotient(to, Divisor::new(b)?))
@@ -258,7 +264,10 @@ impl Step {
             AddConstant(to, _) | Scale(to, ..) | Quotient(to, _) | Remainder(to, _) => {
                 [Some(to), None]
             }
-            ModularSum(to, right, _) => [Some(to), Some(right)],
+            Subtract(to, right) | Xor(to, right) | Swap(to, right) | ModularSum(to, right, _) => {
+                [Some(to), Some(right)]
+            }
+            Mask(to, _) | ShiftRight(to, _) => [Some(to), None],
             WithConstant(to, ..) | BinaryConstant(to, ..) | Modular(to, _) => [Some(to), None],
             Read(right) | If(_, _, right, _) => [None, Some(right)],
             Go(_) | IfConstant(..) | AgainAsItIs(..) => [None, None],
@@ -301,43 +310,106 @@ fn take_turns(slots: &mut Slots, progress: &mut Progress) -> usize {
     0
 }
 
-/// The same for a straight loop. All its turns cost the same, so their number is known beforehand, and none need look
-/// at the range or at the fuel. It declines a loop of few turns.
-#[inline(never)]
-fn take_straight_turns(slots: &mut Slots, progress: &mut Progress) -> Option<usize> {
-    const TURNS_MIN: i64 = 8;
-    let [Step::Next(to), Step::Read(from), ref body @ .., last] = *progress.steps else {
-        return None;
-    };
-    let (Step::Again(_, _, skipped) | Step::AgainAsItIs(_, skipped)) = last else { return None };
-    let Counter { next: first, stop, stride } = progress.counter;
-    let (span, credit, price) =
-        (stop.checked_sub(first)?, progress.credit - 1, 1 - i64::from(skipped));
-    require(span > stride.checked_mul(TURNS_MIN)? && credit >= 0 && price > 0)?;
-    let last_number = first + ((span - 1) / stride).min(credit / price + 1) * stride;
-    let (mut number, rereads) = (first, matches!(last, Step::Again(..)));
-    let mut turn = Turn { slots, later: body.iter(), accumulator: 0, progress };
-    *turn.slot(to) = number;
-    turn.accumulator = *turn.slot(from);
-    let left = 'turns: loop {
-        let mut later = body.iter();
-        while let Some(step) = later.next() {
-            if turn.step::<false>(step).is_none() {
-                break 'turns later.len() + 2;
+/// The body of a `for` loop whose only jump is the one at its end. All its turns cost the same, so their number is known
+/// beforehand, and none need look at the range or at the fuel.
+struct Straight {
+    /// The loop's variable, and the slot that the first step takes.
+    number: Slot,
+    first_read: Slot,
+    /// The fuel of a turn.
+    price: i64,
+    body: Box<[StraightStep]>,
+}
+
+#[derive(Clone, Copy)]
+struct StraightStep {
+    /// The [`Step::Read`] that comes before it, which would take longer to find than to run.
+    read: Option<Slot>,
+    /// How many of the loop's steps have not run, if this one declines.
+    left: u8,
+    step: Step,
+}
+
+impl Straight {
+    fn of(steps: &[Step]) -> Option<Straight> {
+        let [Step::Next(number), Step::Read(first_read), ref inner @ .., last] = *steps else {
+            return None;
+        };
+        let (mut read, skipped) = match last {
+            Step::Again(.., skipped) => (Some(first_read), skipped),
+            Step::AgainAsItIs(_, skipped) => (None, skipped),
+            _ => return None,
+        };
+        let mut body = Vec::new();
+        for (at, mut step) in inner.iter().copied().enumerate() {
+            require(step.jump().is_none())?;
+            match step {
+                Step::Read(slot) => read = Some(slot),
+                _ => {
+                    let left = (inner.len() - at + 1).try_into().ok()?;
+                    body.push(StraightStep { read: read.take(), left, step });
+                }
             }
         }
-        if number == last_number {
-            break 1;
+        let price = 1 - i64::from(skipped);
+        (price > 0).then(|| Straight { number, first_read, price, body: body.into() })
+    }
+
+    /// Like [`take_turns`], but it declines a loop of few turns.
+    #[inline(never)]
+    fn take_turns(&self, slots: &mut Slots, progress: &mut Progress) -> Option<usize> {
+        const TURNS_MIN: i64 = 8;
+        let Counter { next: first, stop, stride } = progress.counter;
+        let (span, credit) = (stop.checked_sub(first)?, progress.credit - 1);
+        require(span > stride.checked_mul(TURNS_MIN)? && credit >= 0)?;
+        let last = first + ((span - 1) / stride).min(credit / self.price + 1) * stride;
+        let numbers = Counter { next: first, stop: last, stride };
+        // A sum or a recurrence is often a single step. Each kind gets a loop that need not ask what its step is.
+        macro_rules! by_kind {
+            ($($kind:ident)*) => {
+                match *self.body {
+                    $([only @ StraightStep { step: Step::$kind(..), .. }] => {
+                        self.repeat(&[only], numbers, slots, progress)
+                    })*
+                    _ => self.repeat(&self.body, numbers, slots, progress),
+                }
+            };
         }
-        number += stride;
+        let (number, left) = by_kind!(Add Subtract Xor Scale Modular ModularSum);
+        progress.counter.next = number + stride;
+        progress.credit = credit - (number - first) / stride * self.price;
+        Some(left)
+    }
+
+    /// The last turn has the number `stop`. Returns the number of the turn at which it ends, and how many steps are left.
+    #[inline(always)]
+    fn repeat(
+        &self,
+        body: &[StraightStep],
+        Counter { next: mut number, stop, stride }: Counter,
+        slots: &mut Slots,
+        progress: &mut Progress,
+    ) -> (i64, usize) {
+        let (mut turn, to) =
+            (Turn { slots, later: [].iter(), accumulator: 0, progress }, self.number);
         *turn.slot(to) = number;
-        if rereads {
-            turn.accumulator = *turn.slot(from);
+        turn.accumulator = *turn.slot(self.first_read);
+        loop {
+            for StraightStep { read, left, step } in body {
+                if let Some(from) = *read {
+                    turn.accumulator = *turn.slot(from);
+                }
+                if turn.step::<false>(step).is_none() {
+                    return (number, usize::from(*left));
+                }
+            }
+            if number == stop {
+                return (number, 1);
+            }
+            number += stride;
+            *turn.slot(to) = number;
         }
-    };
-    progress.counter.next = number + stride;
-    progress.credit = credit - (number - first) / stride * price;
-    Some(left)
+    }
 }
 
 impl Turn<'_, '_> {
@@ -354,9 +426,14 @@ impl Turn<'_, '_> {
                 (to, integer_item(self.progress.heap, self.slots[usize::from(container)], left)?)
             }
             Add(to, right) => (to, left.checked_add(*self.slot(right))?),
+            Subtract(to, right) => (to, left.checked_sub(*self.slot(right))?),
             Multiply(to, right) => (to, left.checked_mul(*self.slot(right))?),
+            Xor(to, right) => (to, left ^ *self.slot(right)),
+            Swap(to, other) => (to, std::mem::replace(self.slot(other), left)),
             Binary(to, op, right) => (to, small_binary(op, left, *self.slot(right))?.as_int()?),
             AddConstant(to, right) => (to, IntOp::Add.apply(left, right)?),
+            Mask(to, right) => (to, IntOp::And.apply(left, right)?),
+            ShiftRight(to, right) => (to, IntOp::ShiftRight.apply(left, right)?),
             Scale(to, factor, addend) => (to, left.checked_mul(factor)?.checked_add(addend)?),
             Quotient(to, ref divisor) => (to, divisor.quotient(left)),
             Remainder(to, ref divisor) => (to, divisor.remainder(left)),

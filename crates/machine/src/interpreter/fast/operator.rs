@@ -121,8 +121,28 @@ pub fn compare(heap: &Heap, op: Comparison, left: Value, right: Value) -> Option
     compare_others(heap, op, left, right)
 }
 
+/// These commonest cases need no registers saved.
 #[inline(never)]
 fn compare_others(heap: &Heap, op: Comparison, left: Value, right: Value) -> Option<bool> {
+    if let (Some(left), Some(right)) = (left.short_str_rank(), right.short_str_rank()) {
+        return Some(op.holds(Some(left.cmp(&right))));
+    }
+    if let Some(one) = days_of_date(heap, left)
+        && let Some(other) = days_of_date(heap, right)
+    {
+        return Some(op.holds(Some(one.cmp(&other))));
+    }
+    compare_rarer(heap, op, left, right)
+}
+
+#[inline(always)]
+fn days_of_date(heap: &Heap, value: Value) -> Option<i32> {
+    let Object::Instance(instance) = heap.glance_quickly(value)? else { return None };
+    instance.days_of_date()
+}
+
+#[inline(never)]
+fn compare_rarer(heap: &Heap, op: Comparison, left: Value, right: Value) -> Option<bool> {
     if let Some((one, instance)) = heap.packed(left) {
         if let (Kind::Date, Some((other, _))) = (one.kind, heap.packed(right)) {
             return (other.kind == Kind::Date).then(|| op.holds(Some(one.high.cmp(&other.high))));
@@ -130,9 +150,6 @@ fn compare_others(heap: &Heap, op: Comparison, left: Value, right: Value) -> Opt
         // Only a zone can make packed instances cost fuel to compare.
         require(instance.is_self_contained())?;
         return Some(op.holds(Some(packed::order(heap, left, right)?)));
-    }
-    if let (Some(left), Some(right)) = (left.short_str_rank(), right.short_str_rank()) {
-        return Some(op.holds(Some(left.cmp(&right))));
     }
     if let (Some(left), Some(right)) = (real(left), real(right)) {
         return Some(op.holds(left.partial_cmp(&right)));

@@ -15,6 +15,9 @@ pub fn float_repr(number: f64) -> String {
     }
     let mut buffer = ryu::Buffer::new();
     let shortest = buffer.format(number);
+    if (1e-4..1e15).contains(&number.abs()) {
+        return shortest.to_owned();
+    }
     if let Some((mantissa, exponent)) = shortest.split_once('e') {
         return with_exponent(mantissa, exponent.parse().unwrap_or(0));
     }

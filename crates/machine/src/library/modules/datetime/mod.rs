@@ -150,10 +150,16 @@ impl Moment {
     /// Declines if it is out of its class's range.
     #[inline(always)]
     fn store(self, heap: &mut Heap) -> Option<Value> {
+        self.store_as(heap, class_of(heap, self.kind))
+    }
+
+    /// The same, given what [`class_of`] says of its kind.
+    #[inline(always)]
+    fn store_as(self, heap: &mut Heap, class: Option<Value>) -> Option<Value> {
         let packed = self.packed()?;
         require(is_valid(packed))?;
         heap.pay(FUEL)?;
-        heap.new_packed(class_of(heap, self.kind)?, packed, self.zone)
+        heap.new_packed(class?, packed, self.zone)
     }
 
     #[inline]
@@ -231,12 +237,13 @@ fn ordinal([year, month, day]: [i64; 3]) -> Option<i64> {
     // The crate `time` branches on the month, which a processor cannot guess.
     const DAYS_BEFORE: [i64; 13] = [0, 31, 59, 90, 120, 151, 181, 212, 243, 273, 304, 334, 365];
     require(matches!([year, month], [1..=9999, 1..=12]))?;
-    let before = |months: usize| {
+    #[inline(always)]
+    fn before(year: i64, months: usize) -> i64 {
         let years = year as u32 - u32::from(months < 2);
         DAYS_BEFORE[months] + i64::from(years / 4 - years / 100 + years / 400)
-    };
-    let start = before(month as usize - 1);
-    require(day >= 1 && (day <= 28 || day <= before(month as usize) - start))?;
+    }
+    let start = before(year, month as usize - 1);
+    require(day >= 1 && (day <= 28 || day <= before(year, month as usize) - start))?;
     Some(365 * (year - 1) + start + day)
 }
 

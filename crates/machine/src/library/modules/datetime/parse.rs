@@ -99,7 +99,7 @@ pub(super) fn iso(heap: &mut Heap, kind: Kind, args: &[Value]) -> Option<Value> 
     if kind != Kind::Time {
         moment.days = rest.iso_date()?;
         if rest.0.is_empty() {
-            return moment.store(heap);
+            return moment.store_as(heap, Some(*class));
         }
         require(kind == Kind::DateTime)?;
         rest.take(b'T').or_else(|| rest.take(b' '))?;

@@ -6,6 +6,7 @@
 
 mod check;
 mod digits;
+mod flat;
 mod read;
 mod rows;
 mod scan;
@@ -54,6 +55,9 @@ pub fn encode(machine: &mut Machine, value: Value) -> Result<String> {
 
 /// The same, or `None` if it would have to ask.
 pub fn encode_plain(machine: &mut Machine, value: Value) -> Result<Option<String>> {
+    if let Some(text) = flat::write(&machine.heap, value, false) {
+        return Ok(Some(text));
+    }
     let mut writer = Writer::new(machine, Style::COMPACT, 0);
     let (text, may_repeat_keys) = (writer.write(value)?, writer.may_repeat_keys);
     drop(writer);
@@ -68,6 +72,9 @@ pub fn encode_plain(machine: &mut Machine, value: Value) -> Result<Option<String
 
 /// The same with each packed `Decimal` as a number, or `None` if there is more to do.
 pub fn encode_with_decimals(machine: &Machine, value: Value) -> Result<Option<String>> {
+    if let Some(text) = flat::write(&machine.heap, value, true) {
+        return Ok(Some(text));
+    }
     let mut writer = Writer::new(machine, Style { has_default: true, ..Style::COMPACT }, 0);
     Ok(writer.write(value)?.filter(|_| !writer.may_repeat_keys))
 }
@@ -201,6 +208,13 @@ fn plain_bytes(chunk: &[u8; 16]) -> usize {
 fn bytes_equal(chunk: &[u8; 16], other: [u8; 16]) -> u32 {
     let [one, other] = [*chunk, other].map(bytemuck::cast::<_, i8x16>);
     one.cmp_eq(other).move_mask() as u32
+}
+
+/// A bit for each quote and each backslash.
+#[inline(always)]
+fn quotes_and_escapes(chunk: &[u8; 16]) -> u16 {
+    let (bytes, each) = (bytemuck::cast::<_, i8x16>(*chunk), |byte: u8| i8x16::splat(byte as i8));
+    (bytes.cmp_eq(each(b'"')) | bytes.cmp_eq(each(b'\\'))).move_mask() as u16
 }
 
 /// A bit for each byte that is not a digit.

@@ -5,6 +5,7 @@
 //! time, so that the processor need not wait for each value's length before it goes on.
 
 use std::cell::Cell;
+use std::ops::Range;
 use std::sync::Arc;
 
 use smallvec::SmallVec;
@@ -41,10 +42,11 @@ struct Layout<'t> {
 }
 
 /// A row whose fields are being passed.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Cursor {
     row: usize,
     position: usize,
+    end: usize,
     size_bytes: usize,
 }
 
@@ -118,7 +120,7 @@ impl<'t> Reader<'_, 't> {
 
     fn locate(&mut self, rows: &'t Rows, located: &mut [Option<Located>]) -> Vec<Layout<'t>> {
         let (mut layouts, mut tries) = (Vec::new(), 0);
-        let mut cursors = Vec::with_capacity(BLOCK_ROWS);
+        let mut cursors = [Cursor::default(); BLOCK_ROWS];
         for first in (0..rows.len()).step_by(BLOCK_ROWS) {
             let mut block = first..rows.len().min(first + BLOCK_ROWS);
             let mut number = 0;
@@ -135,20 +137,25 @@ impl<'t> Reader<'_, 't> {
                     };
                     layouts.push(layout);
                 }
-                let size_bytes = OBJECT_BYTES + layouts[number].names.len() * ENTRY_BYTES;
-                let begin =
-                    |row| Cursor { row, position: rows.extent_of_json(row).start, size_bytes };
-                // Otherwise short rows would pay for the cells of a wide layout.
-                let may_fit = |row: &usize| {
-                    located[*row].is_none()
-                        && rows.extent_of_json(*row).len() > layouts[number].names.len()
-                };
-                cursors.clear();
-                cursors.extend(block.clone().filter(may_fit).map(begin));
-                self.compare(rows, &mut layouts[number], &mut cursors, |cursor, first_cell| {
+                let (fields, mut count) = (layouts[number].names.len(), 0);
+                let size_bytes = OBJECT_BYTES + fields * ENTRY_BYTES;
+                let extents = rows.extents_of_json(block.clone()).zip(&located[block.clone()]);
+                for (row, (Range { start: position, end }, located)) in (row..).zip(extents) {
+                    // Otherwise short rows would pay for the cells of a wide layout.
+                    if located.is_none() && end > position + fields {
+                        cursors[count] = Cursor { row, position, end, size_bytes };
+                        count += 1;
+                    }
+                }
+                let (layout, mut found) = (&mut layouts[number], 0);
+                self.compare(rows, layout, &mut cursors[..count], |cursor, first_cell| {
                     let Cursor { row, size_bytes, .. } = *cursor;
                     located[row] = Some(Located { layout: number as u8, first_cell, size_bytes });
+                    found += 1;
                 });
+                if found == block.len() {
+                    break;
+                }
                 number += 1;
             }
         }
@@ -197,7 +204,7 @@ impl<'t> Reader<'_, 't> {
         }
         let mut end = first;
         for (cursor, start) in cursors.iter().zip((first..).step_by(width)) {
-            if cursor.position + 1 == rows.extent_of_json(cursor.row).end
+            if cursor.position + 1 == cursor.end
                 && text.as_bytes().get(cursor.position) == Some(&b'}')
             {
                 if start != end {
@@ -224,10 +231,11 @@ impl<'t> Reader<'_, 't> {
         let (bytes, mut ending, mut unlike) = (text.as_bytes(), [0; 16], 0);
         let (head, tail) = label.split_at(label.len().saturating_sub(16));
         ending[16 - tail.len()..].copy_from_slice(tail);
-        let ignored = 0xffff >> tail.len();
-        for (cursor, cell) in cursors.iter_mut().zip((0..).map(|row| &cells[row * width])) {
+        // Each has the end of a label, and the beginning of a value.
+        let (ignored, windows) = (0xffff >> tail.len(), bytes.windows(16 + 17));
+        for (cursor, cell) in cursors.iter_mut().zip(cells.iter().step_by(width)) {
             let start = cursor.position + label.len();
-            if let Some(window) = bytes.get(start.wrapping_sub(16)..start + 17)
+            if let Some(window) = windows.clone().nth(start.wrapping_sub(16))
                 && let Some((before, window)) = window.split_first_chunk()
                 && let Some(window @ [chunk @ .., _]) = window.first_chunk::<17>()
                 && bytes_equal(before, ending) | ignored == 0xffff

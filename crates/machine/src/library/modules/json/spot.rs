@@ -2,7 +2,7 @@
 //! that reading it later needs no search and no checks.
 
 use super::scan::{SmallNumber, number_of_digits};
-use super::{bytes_equal, non_digits};
+use super::{non_digits, quotes_and_escapes};
 use crate::heap::{Id, OBJECT_BYTES};
 use crate::library::shortcut::require;
 use crate::value::{SHORT_STR_BYTES_MAX, Value};
@@ -92,23 +92,21 @@ impl Spot {
 pub(super) fn pass_string(window: &[u8; 17], text: &[u8], start: usize) -> Option<Passed> {
     require(window[0] == b'"')?;
     let (mut chunk, mut length) = (window.last_chunk()?, 0);
-    loop {
-        let (quotes, escapes) = (bytes_equal(chunk, [b'"'; 16]), bytes_equal(chunk, [b'\\'; 16]));
-        if quotes | escapes != 0 {
-            require(escapes & (quotes ^ quotes.wrapping_sub(1)) == 0)?;
-            length += quotes.trailing_zeros() as usize;
-            let (spot, size_bytes) = match length <= SHORT_STR_BYTES_MAX {
-                true => (Spot::new(SHORT_STR, length, 0), 0),
-                false if length >> 16 == 0 => {
-                    (Spot::new(LONG_STR, length, 0), OBJECT_BYTES + length)
-                }
-                false => (Spot::new(ANY, 0, 0), OBJECT_BYTES + length),
-            };
-            return Some(Passed { spot, length: length + 2, size_bytes });
-        }
-        length += 16;
-        chunk = text.get(start + 1 + length..)?.first_chunk()?;
+    let mut rest = text.get(start + window.len()..)?;
+    let mut special = quotes_and_escapes(chunk);
+    while special == 0 {
+        (chunk, rest) = rest.split_first_chunk()?;
+        (special, length) = (quotes_and_escapes(chunk), length + chunk.len());
     }
+    let first = special.trailing_zeros() as usize;
+    require(chunk.get(first) == Some(&b'"'))?;
+    length += first;
+    let (spot, size_bytes) = match length <= SHORT_STR_BYTES_MAX {
+        true => (Spot::new(SHORT_STR, length, 0), 0),
+        false if length >> 16 == 0 => (Spot::new(LONG_STR, length, 0), OBJECT_BYTES + length),
+        false => (Spot::new(ANY, 0, 0), OBJECT_BYTES + length),
+    };
+    Some(Passed { spot, length: length + 2, size_bytes })
 }
 
 /// Passes `null`, a `bool`, or a short number with no exponent that is not so small that `repr` would give it one.

@@ -14,7 +14,7 @@ use crate::machine::Machine;
 use crate::value::Value;
 
 /// Writing a value costs about as much as this many instructions.
-const FUEL_PER_VALUE: usize = 4;
+pub(super) const FUEL_PER_VALUE: usize = 4;
 /// `\u001f`.
 const ESCAPE_BYTES: usize = 6;
 
