@@ -102,6 +102,7 @@ mod state;
 mod step;
 mod store;
 
+pub mod x; // X
 use waypoint_primitives::ids;
 pub use waypoint_primitives::panels;
 pub use waypoint_primitives::visits::Visits;
@@ -146,6 +147,7 @@ pub use common::delta::{common_prefix, common_suffix};
 pub use common::directory::{BackupOrder, Directory, Listing, Restoration, Standing};
 pub use common::encoding::Malformed;
 pub use common::ledger::Usage;
+pub use common::prefetch::prefetch;
 pub use common::tenant::{BatchTag, OwnerCounts, Tenant};
 pub use common::version::{
     BASE_VERSION, Options, SUPPORTED_VERSIONS, VERSION, VERSION_14, VERSION_15, VERSION_16,

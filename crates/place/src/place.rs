@@ -8,6 +8,7 @@ use waypoint_machine::ProgramHash;
 use crate::agent::hints::Hints;
 use crate::command::{Command, Ticket};
 use crate::common::encoding::Malformed;
+use crate::common::prefetch::prefetch;
 use crate::common::tenant::OwnerCounts;
 use crate::handoff::message::Message;
 use crate::host::long::{Done, Stepped};
@@ -35,6 +36,11 @@ pub struct Place {
 }
 
 impl Place {
+    /// Begins to fetch the leader into the CPU's caches.
+    pub fn prefetch(&self) {
+        self.leader.as_deref().into_iter().for_each(prefetch);
+    }
+
     pub fn new(state: impl Into<VersionedState>) -> Place {
         Place { committed: state.into(), leader: None }
     }
@@ -152,6 +158,7 @@ impl Place {
         self.leader.as_ref()?.publish(self.committed.current()?)
     }
 
+    pub fn x_sizes() -> [usize; 3] { [size_of::<Place>(), size_of::<Leader>(), size_of::<crate::home::Home>()] } // X
     pub fn is_leading(&self) -> bool {
         self.leader.is_some()
     }

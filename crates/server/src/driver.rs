@@ -63,6 +63,7 @@ const SET_ASIDE_THREADS_MAX: usize = 64;
 pub struct Workers {
     supervisor: &'static Supervisor,
     main: Pool,
+    heavy_replicas: Pool,
     steps: Arc<Pool>,
     steps_max: usize,
     isolated_steps: Pool,
@@ -112,6 +113,7 @@ impl Workers {
                 STEP_NICENESS,
             )
             .into(),
+            heavy_replicas: Pool::new("leader", short, 0),
             steps_max: long + spare,
             isolated_steps: Pool::new("isolated step", 1, STEP_NICENESS),
             checkpoints: Pool::new("checkpoint", checkpoint_threads_max, WORKER_NICENESS),
@@ -128,7 +130,9 @@ impl Workers {
     }
 
     fn run_batch(&self, batch: ReplicaBatch, inbox: Arc<Inbox>) {
-        self.main.run(move || {
+        let pool = if batch.is_heavy { &self.heavy_replicas } else { &self.main };
+        let pool = if waypoint_place::xv!("X_HEAVY", 1) == 2 { &self.main } else { pool }; // X
+        pool.run(move || {
             batch.run();
             inbox.push(Input::BatchDone(batch));
         });

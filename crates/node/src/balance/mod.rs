@@ -9,8 +9,8 @@
 //! - A place returns to its preferred leader if that would still be clearly less busy than this node, or far less
 //!   busy than when it last had to shed. A cluster that keeps up with its work is therefore led as its map says.
 //! - A node keeps its *main* place, and sheds the others around it. That place has the most agents to offer again and the
-//!   most rows to cache again, and would strain its next leader just as much. It leaves only for far more CPU, or if its
-//!   node is very slow with little else to do.
+//!   most rows to cache again, and would strain its next leader just as much. It leaves only for far more CPU, if its
+//!   node is very slow with little else to do, or for its preferred leader once agents no longer queue.
 //!
 //! A node acts only on what has been true for two seconds, and then waits as long to see the effect. [`Pauses`] slows down any
 //! leadership that still moves back and forth.
@@ -117,6 +117,7 @@ pub struct Balancer {
     /// For how many consecutive rounds each place could have returned to its preferred leader.
     rounds_away: BTreeMap<GroupId, u32>,
     pauses: Pauses,
+x_why: [usize; 3], // X
     moves: Vec<(GroupId, NodeId)>,
 }
 
@@ -137,10 +138,12 @@ impl Balancer {
             queue: 0,
             rounds_away: BTreeMap::new(),
             pauses: Pauses::default(),
+x_why: [0; 3], // X
             moves: Vec::new(),
         }
     }
 
+pub fn x_show(&mut self) -> String { format!("why={:?} load={} cap={:.0} cores_cap={:.0} queue={} busy={:.2} mean={:.2} shed_at={:?}", std::mem::take(&mut self.x_why), self.meter.load / 1000, self.capacity.get() / 1e3, self.capacity.of_cores() / 1e3, self.queue, self.busyness(), self.mean_busyness(), self.shed_at) } // X
     pub fn note_cpu_use(&mut self, cpu: CpuUse) {
         self.capacity.note_cpu_use(cpu, self.meter.load);
     }
@@ -206,6 +209,7 @@ impl Balancer {
         let main = leads.first().filter(|it| it.load > self.meter.load / MAIN_DIVISOR);
         let main = main.map(|it| it.group);
         self.return_places(&mut leads, main);
+        self.x_why[0] = self.moves.len(); // X
 
         let (load, busy_load) = (self.meter.load as f64, settings.busy_load as f64);
         let is_lagging = self.health.lag != Lag::None && load > busy_load * SHARE_MIN;
@@ -219,9 +223,11 @@ impl Balancer {
         if self.rounds_lagging >= PATIENCE_ROUNDS {
             (self.rounds_lagging, self.rounds_overloaded) = (0, 0);
             self.relieve_lag(&leads, main);
+            self.x_why[1] = self.moves.len() - self.x_why[0]; // X
         } else if self.rounds_overloaded >= PATIENCE_ROUNDS {
             self.rounds_overloaded = 0;
             self.shed_excess(&leads, main);
+            self.x_why[2] = self.moves.len() - self.x_why[0]; // X
         }
 
         self.handed.values_mut().for_each(|load| *load = meter::faded(*load));
@@ -253,7 +259,7 @@ impl Balancer {
     fn return_places(&mut self, leads: &mut Vec<Lead>, main: Option<GroupId>) {
         let earlier = std::mem::take(&mut self.rounds_away);
         leads.retain(|lead| {
-            if !self.is_welcome_back(lead) {
+            if !self.is_welcome_back(lead, main == Some(lead.group)) {
                 return true;
             }
             let rounds = earlier.get(&lead.group).map_or(1, |rounds| rounds + 1);
@@ -268,11 +274,13 @@ impl Balancer {
         });
     }
 
-    fn is_welcome_back(&self, lead: &Lead) -> bool {
+    fn is_welcome_back(&self, lead: &Lead, is_main: bool) -> bool {
         let node = lead.preferred_leader;
+        // A node that has restarted has never had to shed, so it would welcome anything.
+        let is_trusted = !is_main || self.health.status != Status::Overloaded;
         let has_room = self.neighbours.get(&node).is_none_or(|report| {
             let more = self.handed_to(node) + lead.load;
-            report.welcome.is_none_or(|most| Load::from(report.load) + more <= most.into())
+            (is_trusted && report.welcome.is_none_or(|it| Load::from(report.load) + more <= it.into()))
                 || MARGIN * report.busyness_with(more) < self.busyness_without(lead.load)
         });
         lead.transferees.contains(&node) && (lead.is_tied || has_room)

@@ -61,12 +61,13 @@ impl Node {
         let (unwanted, leads): (Vec<Lead>, _) = leads.into_iter().partition(|lead| {
             self.room != Room::Plenty
                 || self.balancer.health.is_too_slow
-                || view.outgrown_node(lead.group.place()) == Some(view.me)
+                || view.members(lead.group.place()).must_yield()
         });
         let mut moves = match self.room {
             Room::Plenty => self.balancer.plan(leads, load_reports, &self.settings),
             _ => Vec::new(),
         };
+if !moves.is_empty() || !unwanted.is_empty() || now.0 / 250_000 % 8 == 0 { waypoint_place::x::log(|| format!("bal moves={} hub={} unwanted={} led={} {} {:?}", moves.len(), moves.iter().any(|it| it.0.place().0 == 0), unwanted.len(), self.scheduler.led().len(), self.balancer.x_show(), self.balancer.health)); } // X
         moves.extend(unwanted.iter().filter_map(|it| Some((it.group, *it.transferees.first()?))));
         self.peers.set_load_report(self.balancer.load_report());
         for (id, transferee) in moves {

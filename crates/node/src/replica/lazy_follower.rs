@@ -37,6 +37,8 @@ const FAR_TICKS_BEFORE_RETURN: usize = 16;
 const FAR_TIMEOUT_MIN: Duration = Duration::from_millis(400);
 /// A partner is given this many times as long as acknowledgements have lately taken.
 const TIMEOUT_FACTOR: u32 = 4;
+/// A busy place's own take longer than its node's usual ones, and count instead, up to this. It also has the most to send again.
+const OWN_TIME_MAX: Duration = Duration::from_millis(30);
 /// Small entries are few while they add up to less than this many large ones.
 const SMALL_BACKLOG_FACTOR: usize = 4;
 /// How long the group goes without a lazy follower after one has failed to keep up.
@@ -47,6 +49,8 @@ pub struct LazyFollower {
     roles: Option<Roles>,
     /// Times the partner's acknowledgements.
     stopwatch: Stopwatch,
+    /// A moving average of those times.
+    own_time: Duration,
     tick_at: Option<Moment>,
     /// The log's progress at each of the last few ticks, oldest first.
     marks: VecDeque<Mark>,
@@ -182,6 +186,7 @@ impl LazyFollower {
 
     fn swap_roles(&mut self, raft: &mut Raft, outputs: &mut OutputQueue, place: &Place) {
         let Some(Roles { partner, lazy }) = self.roles else { return };
+waypoint_place::x::add(outputs.group.place().0, "swaps", 1); // X
         outputs.note(Event::PartnerChanged);
         self.end(raft, place);
         self.assign_roles(raft, Roles { partner: lazy, lazy: partner });
@@ -214,9 +219,16 @@ impl LazyFollower {
             }
             true => FAR_TIMEOUT_MIN,
         };
-        let timeout = (view.followers.usual() * TIMEOUT_FACTOR).max(least);
+        let timeout = (view.followers.usual().max(self.own_time) * TIMEOUT_FACTOR).max(least);
+        let timeout = if waypoint_place::xv!("X_OWN", 1) == 0 { (view.followers.usual() * TIMEOUT_FACTOR).max(least) } else { timeout }; // X
         let matched = raft.progress(partner).matched;
         let lap = self.stopwatch.lap(view.now, raft.last_index(), matched, timeout);
+        if let Some(lap) = &lap {
+            waypoint_place::x::add(outputs.group.place().0, if lap.is_overdue { "swap_us" } else { "ack_us" }, lap.taken.as_micros() as u64); // X
+            // A deadline has only whole microseconds.
+            let micros = (7 * self.own_time + lap.taken).as_micros() as u64 / 8;
+            self.own_time = Duration::from_micros(micros).min(OWN_TIME_MAX);
+        }
         if lap.is_some_and(|lap| lap.is_overdue)
             && !(is_receiving(view, partner) && is_slow_to_fill(view, raft, lazy))
         {
@@ -272,6 +284,7 @@ impl LazyFollower {
             if is_answering && self.send_elided(view, raft, outputs, lazy) {
                 sent = raft.progress(lazy).sent;
             } else {
+waypoint_place::x::add(outputs.group.place().0, "rests", 1); // X
                 self.rests_until = view.now + REST;
                 self.end(raft, place);
             }

@@ -220,6 +220,8 @@ impl Replica {
         Ok(replica)
     }
 
+#[inline(never)] pub fn x_hub(&mut self, view: &View, inputs: impl Iterator<Item = Input>, outputs: &mut VecDeque<Output>) -> RunSummary { let r = self.run(view, inputs, outputs); std::hint::black_box(()); r } // X
+pub fn x_is_hub(&self) -> bool { self.outputs.group.place().0 == 0 && self.tenure.is_some() } // X
     /// Handles the inputs, does whatever is due, and adds all the outputs to `outputs`.
     pub fn run(
         &mut self,
@@ -227,10 +229,13 @@ impl Replica {
         inputs: impl Iterator<Item = Input>,
         outputs: &mut VecDeque<Output>,
     ) -> RunSummary {
+let x_began = std::time::Instant::now(); let x_cpu = waypoint_place::x::cpu_ns(); // X
+        self.place.prefetch();
         outputs.extend(std::iter::from_fn(|| self.poll_output()));
         self.outputs.swap(outputs);
         inputs.for_each(|input| self.handle(view, input));
         let summary = self.advance(view);
+        waypoint_place::x::add(self.outputs.group.place().0, if self.tenure.is_some() { "run_ns" } else { "follow_ns" }, waypoint_place::x::cpu_ns() - x_cpu); waypoint_place::x::add(self.outputs.group.place().0, if self.tenure.is_some() { "run_us" } else { "follow_us" }, x_began.elapsed().as_micros() as u64); // X
         self.outputs.swap(outputs);
         summary
     }
@@ -640,7 +645,7 @@ impl Replica {
             .fit_to_lead(view, &self.raft, &self.slots)
             .filter(|node| !view.node(*node).is_too_slow)
             .filter(|node| load == 0 || !view.followers.is_slow(*node))
-            .filter(|node| view.outgrown_node(group.place()) != Some(*node))
+            .filter(|node| view.members(group.place()).avoided() != Some(*node))
             .collect();
         let agents = self.place.state().current()?.agents();
         let away_for = (preferred_leader != view.me).then_some(self.tenure.as_ref()?.led_for);

@@ -172,6 +172,7 @@ impl Replica {
     fn follower_to_preload(&self, view: &View) -> Option<NodeId> {
         let has_room = self.raft.is_leader() && self.preloads.size_bytes() < IMAGE_BYTES_MAX;
         let is_ready = has_room && self.preloads.rests_until <= view.now;
+if waypoint_place::xv!("X_PRELOAD", 0) == 1 && self.x_is_hub() { return self.follower_that_commits(view).filter(|_| is_ready); } // X
         self.follower_that_commits(view).filter(|it| is_ready && view.node(*it).is_far)
     }
 

@@ -39,6 +39,7 @@ pub struct Tenure {
     callers: BTreeMap<Ticket, (NodeId, Call)>,
     /// The same commands by caller, so that a command that is sent again is not queued twice.
     calls: BTreeSet<(NodeId, Call)>,
+x_at: BTreeMap<Ticket, std::time::Instant>, // X
     tickets_issued: u64,
     pub reads: Reads,
     /// The one entry whose commit is being timed, and when it was proposed.
@@ -80,6 +81,7 @@ impl Tenure {
             self.tickets_issued += 1;
             let ticket = Ticket(self.tickets_issued);
             self.callers.insert(ticket, caller);
+            self.x_at.insert(ticket, std::time::Instant::now()); // X
             place.handle_command(ticket, at, command);
             self.request_turn();
         }
@@ -98,7 +100,9 @@ impl Tenure {
             self.paused_until = self.paused_until.max(view.now + CRAMPED_RECHECK_INTERVAL);
             return;
         }
+let mut x_turns = 0; // X
         for _ in 0..view.turns_max {
+            x_turns += 1; if x_turns > waypoint_place::xv!("X_TURNS", 99) { return; } // X
             if self.is_paused(view.now) && view.outruns_flushes(outputs.group.place()) {
                 return;
             }
@@ -118,6 +122,7 @@ impl Tenure {
                     let pause = Duration::from_secs_f64(bytes as f64 / CRAMPED_BYTES_PER_SECOND);
                     self.paused_until = view.now + pause.min(CRAMPED_PAUSE_MAX);
                 }
+waypoint_place::x::add(outputs.group.place().0, "record_kb", proposal.record.len() as u64 >> 10); // X
                 let programs = proposal.programs;
                 raft.propose(&Entry { data: proposal.record, programs, index: 0, term: 0 });
                 self.timed.get_or_insert((raft.last_index(), view.now));
@@ -149,6 +154,7 @@ impl Tenure {
         counters: Counters,
     ) -> u64 {
         if let Some((_, since)) = self.timed.take_if(|(timed, _)| *timed <= index) {
+waypoint_place::x::add(outputs.group.place().0, "commit_us", now.since(since).as_micros() as u64); // X
             outputs.note(Event::Committed(now.since(since)));
         }
         self.hops.count(now, counters.hops);
@@ -185,6 +191,7 @@ impl Tenure {
 
     fn send_reply(&mut self, outputs: &mut OutputQueue, ticket: Ticket, reply: Reply) {
         let Some((to, call)) = self.callers.remove(&ticket) else { return };
+if let Some(t) = self.x_at.remove(&ticket) { waypoint_place::x::add(outputs.group.place().0, "command_us", t.elapsed().as_micros() as u64); } // X
         self.calls.remove(&(to, call));
         // See `Replica::apply`: the commit index must be on the disk first.
         outputs.push(match reply.has_outcomes() {

@@ -25,7 +25,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use waypoint_map::NodeId;
-use waypoint_place::{Moment, OwnerCounts};
+use waypoint_place::{Moment, OwnerCounts, prefetch};
 
 use self::alarms::Alarms;
 use crate::bookmark::IntactGroups;
@@ -39,6 +39,8 @@ use crate::writer::{Held, Writer};
 const STEPS_PER_TURN: usize = 32;
 /// To apply this much of stored entries takes about as long as to handle an input.
 const STORED_BYTES_PER_COST: usize = 8 << 10;
+/// A leader is *heavy* while its runs have had this many inputs, on average.
+const HEAVY_INPUTS_MIN: usize = 12;
 /// A queue keeps room for this many inputs between runs.
 const INPUTS_KEPT_MAX: usize = 8;
 /// A batch's buffers are freed if they have room for more inputs and outputs than this.
@@ -91,6 +93,8 @@ struct InputQueue {
     /// Whether the replica has a reason to run, as soon as it is in no batch.
     is_woken: bool,
     is_running: bool,
+    /// A moving average of the inputs in a run, in eighths.
+    usual_inputs: usize,
     /// Whether an input has come since its last run began that may change its role.
     is_role_in_doubt: bool,
     /// Peers that have restarted since the replica was put in its batch.
@@ -101,6 +105,13 @@ struct InputQueue {
     is_in_offerers: bool,
     /// The batch of writes that must be synced before the replica's votes and acknowledgements are sent.
     last_write: WriteNumber,
+}
+
+impl InputQueue {
+    fn is_heavy(&self) -> bool {
+        if waypoint_place::xv!("X_HEAVY", 1) == 0 { return false; } // X
+        self.summary.leading_term.is_some() && self.usual_inputs >= 8 * HEAVY_INPUTS_MIN
+    }
 }
 
 /// The replica's entries up to `index` have been applied, and its log then had this size.
@@ -116,6 +127,8 @@ struct Retained {
 #[derive(Clone)]
 pub struct ReplicaBatch {
     pub(crate) number: u64,
+    /// Whether it has only a leader that takes a good part of a core. Its thread should give way to no step.
+    pub is_heavy: bool,
     work: Arc<Mutex<Work>>,
 }
 
@@ -147,11 +160,15 @@ impl ReplicaBatch {
         let Work { view, buffers: Buffers { waiting, inputs, done, outputs } } =
             &mut *self.work.lock();
         let mut fuel = 0;
-        for (id, replica, count) in waiting.drain(..) {
+        let mut waiting = waiting.drain(..);
+        waiting.as_slice().iter().take(1).for_each(|(_, first, _)| prefetch(&**first));
+        while let Some((id, replica, count)) = waiting.next() {
+            waiting.as_slice().iter().take(1).for_each(|(_, next, _)| prefetch(&**next));
             if fuel >= view.settings.batch_fuel_max {
                 Arc::make_mut(view).pressure.is_thread_busy = true;
             }
             let before = outputs.len();
+            if replica.lock().x_is_hub() { let summary = replica.lock().x_hub(view, inputs.drain(..count), outputs); fuel += summary.fuel; done.push((id, outputs.len() - before, summary)); continue; } // X
             let summary = replica.lock().run(view, inputs.drain(..count), outputs);
             fuel += summary.fuel;
             done.push((id, outputs.len() - before, summary));
@@ -166,6 +183,7 @@ impl ReplicaBatch {
 
 impl Scheduler {
     pub fn new(settings: Arc<Settings>) -> Scheduler {
+waypoint_place::x::log(|| format!("sizes {} {:?} {} {} {}", size_of::<Replica>(), waypoint_place::Place::x_sizes(), size_of::<Input>(), size_of::<Output>(), size_of::<RunSummary>())); // X
         let permits = Permit::ALL.map(|permit| match permit {
             Permit::Snapshot => Permits::new(settings.snapshots_max),
             // A receiver holds twice as many pages as a sender.
@@ -210,6 +228,7 @@ impl Scheduler {
             stored_bytes: 0,
             is_woken: false,
             is_running: false,
+            usual_inputs: 0,
             is_role_in_doubt: false,
             restarted: Vec::new(),
             summary: RunSummary { is_intact, ..RunSummary::default() },
@@ -480,15 +499,19 @@ impl Scheduler {
     /// Makes a batch of the replicas that have been ready for longest. It has at least one.
     pub fn make_batch(&mut self, view: &Arc<View>, cost_max: usize) -> ReplicaBatch {
         let (mut buffers, mut total) = (self.spare_buffers.pop().unwrap_or_default(), 0usize);
+        let mut is_heavy = false;
         while let Some(&id) = self.ready.front() {
             total += self.cost(id);
-            if total > cost_max && !buffers.waiting.is_empty() {
+            let is_apart = cost_max < usize::MAX && self.queue(id).is_some_and(|it| it.is_heavy());
+            if (total > cost_max || is_heavy || is_apart) && !buffers.waiting.is_empty() {
                 break;
             }
+            is_heavy = is_apart;
             self.ready.pop_front();
             let queue = self.queue(id).expect("a ready replica has a queue");
             (queue.is_woken, queue.is_running, queue.is_role_in_doubt) = (false, true, false);
             let (count, stored_bytes) = (queue.inputs.len(), take(&mut queue.stored_bytes));
+            queue.usual_inputs = queue.usual_inputs - queue.usual_inputs.div_ceil(8) + count.min(8 * HEAVY_INPUTS_MIN);
             buffers.waiting.push((id, Arc::clone(&queue.replica), count));
             buffers.inputs.extend(queue.inputs.drain(..));
             if queue.inputs.capacity() > INPUTS_KEPT_MAX.max(4 * count) {
@@ -500,7 +523,7 @@ impl Scheduler {
         }
         self.batches_made += 1;
         let work = Work { view: Arc::clone(view), buffers };
-        ReplicaBatch { number: self.batches_made, work: Arc::new(Mutex::new(work)) }
+        ReplicaBatch { number: self.batches_made, is_heavy, work: Arc::new(Mutex::new(work)) }
     }
 
     /// Takes the buffers of a batch whose outputs have been carried out.

@@ -4,6 +4,7 @@ pub mod backstop;
 pub mod directory;
 pub mod fields;
 pub mod ledger;
+pub mod prefetch;
 pub mod sizes;
 pub mod tenant;
 pub mod tick_names;

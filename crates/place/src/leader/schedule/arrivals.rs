@@ -134,6 +134,7 @@ impl Leader {
             && due <= context.now
             && self.can_work()
         {
+crate::x::add(self.draft.state().id.0, "overdue", 1); // X
             self.scheduler.arrivals.first_undecided = provisional.0 + 1;
             let mut arrival =
                 self.scheduler.arrivals.all.remove(&provisional).expect("it was seen");

@@ -45,6 +45,7 @@ impl Leader {
         is_kept: bool,
     ) {
         let tier = self.inline_tier(context, id, &resident);
+crate::x::add(self.draft.state().id.0, match tier { Some(Tier::Preview) => "preview", _ => "inline" }, 1); // X
         let mut step = self.prepare(context, id, resident);
         if tier.is_some() && self.may_join_convoy(context, &step) {
             return self.join_convoy(step, is_kept);
@@ -116,6 +117,7 @@ impl Leader {
             && !self.scheduler.has_cheap_steps()
             && !self.scheduler.retries.contains_key(&id)
             && self.check_outbox(context, resident, true).is_ok();
+let prefers_worker = prefers_worker && (crate::xv!("X_INLINE", 0) == 0 || self.turn_fuel() > QUIET_TURN_FUEL || self.scheduler.workers.runs_short_steps_of(|| Tenant::of(&resident.terms.launch))); // X
         let tier = if prefers_worker { Tier::Preview } else { Tier::Inline };
         (resident.size_bytes() <= INLINE_BYTES_MAX).then_some(tier)
     }

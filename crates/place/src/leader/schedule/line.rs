@@ -81,9 +81,8 @@ impl Leader {
 
     /// Takes to the gate every step whose turn has come.
     pub(super) fn take_turns(&mut self, context: Context<'_>) {
-        self.clock.tickets.expire(context.now);
+if crate::xv!("X_HASTEN", 1) == 0 { self.clock.tickets.expire(context.now); } // X
         while self.take_turn_of_series(context) || self.take_turns_of_convoy(context) {}
-        self.clock.tickets.expire(context.now);
     }
 
     fn take_turn_of_series(&mut self, context: Context<'_>) -> bool {
@@ -135,6 +134,7 @@ impl Leader {
         let step = Finished { id, before: &resident, effects, reads, series: None };
         let is_recorded = self.try_commit(context, step).is_ok();
         self.draft.count_step(Tenant::of(&resident.terms.launch), earlier_bytes);
+crate::x::add(self.draft.state().id.0, "repeat", 1); // X
         self.draft.counters().conflicts += u64::from(is_recorded);
         is_recorded
     }

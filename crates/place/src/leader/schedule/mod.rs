@@ -36,7 +36,7 @@ use self::arrivals::Arrivals;
 pub use self::blocked::{Blocked, BlockedSteps};
 use self::convoy::Convoy;
 pub use self::cost::Costs;
-use self::lanes::{Habits, Lanes};
+use self::lanes::{Habits, LaneId, Lanes, Member};
 use self::line::Line;
 use self::workers::{Pool, Workers};
 use super::Leader;
@@ -111,6 +111,12 @@ struct Retry {
     confirmed: MapUse,
     /// The one that its latest attempt knew of.
     cancellation: Option<Cancellation>,
+}
+
+impl Retry {
+    fn member(&self, id: ResidentId) -> Member {
+        Member { rank: self.rank, id, pool: if self.is_long { Pool::Long } else { Pool::Short } }
+    }
 }
 
 impl Scheduler {
@@ -190,12 +196,8 @@ impl Scheduler {
         self.usual_fuel = (3 * self.usual_fuel + fuel.min(u32::MAX.into())) / 4;
     }
 
-    fn pool_of(&self, id: ResidentId) -> Pool {
-        if self.retries[&id].is_long { Pool::Long } else { Pool::Short }
-    }
-
-    fn next_lane(&self, draft: &Draft) -> Option<(u64, usize)> {
-        self.lanes.next(|tenant, id| self.workers.has_room(draft, self.pool_of(id), tenant, id))
+    fn next_lane(&self, draft: &Draft) -> Option<(u64, LaneId)> {
+        self.lanes.next(|tenant, it| self.workers.has_room(draft, it.pool, tenant, it.id))
     }
 
     /// The next step outside the lanes that there is room for.
