@@ -9,8 +9,8 @@
 //! - A place returns to its preferred leader if that would still be clearly less busy than this node, or far less
 //!   busy than when it last had to shed. A cluster that keeps up with its work is therefore led as its map says.
 //! - A node keeps its *main* place, and sheds the others around it. That place has the most agents to offer again and the
-//!   most rows to cache again, and would strain its next leader just as much. It leaves only for far more CPU, or if its
-//!   node is very slow with little else to do.
+//!   most rows to cache again, and would strain its next leader just as much. It leaves only for far more CPU, if its
+//!   node is very slow with little else to do, or for its preferred leader once agents no longer queue.
 //!
 //! A node acts only on what has been true for two seconds, and then waits as long to see the effect. [`Pauses`] slows down any
 //! leadership that still moves back and forth.
@@ -253,7 +253,7 @@ impl Balancer {
     fn return_places(&mut self, leads: &mut Vec<Lead>, main: Option<GroupId>) {
         let earlier = std::mem::take(&mut self.rounds_away);
         leads.retain(|lead| {
-            if !self.is_welcome_back(lead) {
+            if !self.is_welcome_back(lead, main == Some(lead.group)) {
                 return true;
             }
             let rounds = earlier.get(&lead.group).map_or(1, |rounds| rounds + 1);
@@ -268,11 +268,14 @@ impl Balancer {
         });
     }
 
-    fn is_welcome_back(&self, lead: &Lead) -> bool {
+    fn is_welcome_back(&self, lead: &Lead, is_main: bool) -> bool {
         let node = lead.preferred_leader;
+        // A node that has restarted has never had to shed, so it would welcome anything.
+        let is_trusted = !is_main || self.health.status != Status::Overloaded;
         let has_room = self.neighbours.get(&node).is_none_or(|report| {
             let more = self.handed_to(node) + lead.load;
-            report.welcome.is_none_or(|most| Load::from(report.load) + more <= most.into())
+            (is_trusted
+                && report.welcome.is_none_or(|it| Load::from(report.load) + more <= it.into()))
                 || MARGIN * report.busyness_with(more) < self.busyness_without(lead.load)
         });
         lead.transferees.contains(&node) && (lead.is_tied || has_room)

@@ -145,6 +145,20 @@ fn a_place_goes_home_once_there_is_room() {
 }
 
 #[test]
+fn a_hub_goes_back_to_a_node_that_has_restarted_only_once_no_agents_queue() {
+    for (status, is_moved) in [(Status::Overloaded, false), (Status::Healthy, true)] {
+        let mut balancer = overloaded(1000);
+        balancer.health.status = status;
+        let mut round = || {
+            let hub = Lead { preferred_leader: A, away_for: Some(STAY_MAX), ..lead(0, 400) };
+            let reports = [(A, LoadReport { welcome: None, ..load_report(1000) })];
+            balancer.plan(vec![hub], reports.into(), &settings())
+        };
+        assert_eq!((0..PATIENCE_ROUNDS).any(|_| !round().is_empty()), is_moved);
+    }
+}
+
+#[test]
 fn a_tied_place_is_led_at_home_whatever_the_load() {
     assert_eq!(plan([900, 0, 0], &[(100, ME)], true), []);
     assert_eq!(plan([100, 900, 0], &[(100, A)], true), [(0, A)]);

@@ -61,7 +61,7 @@ impl Node {
         let (unwanted, leads): (Vec<Lead>, _) = leads.into_iter().partition(|lead| {
             self.room != Room::Plenty
                 || self.balancer.health.is_too_slow
-                || view.outgrown_node(lead.group.place()) == Some(view.me)
+                || view.members(lead.group.place()).must_yield()
         });
         let mut moves = match self.room {
             Room::Plenty => self.balancer.plan(leads, load_reports, &self.settings),

@@ -5,8 +5,14 @@ use smallvec::SmallVec;
 use waypoint_map::NodeId;
 use waypoint_place::{FreeDisk, Headroom};
 
-use crate::account::Account;
+use crate::account::{Account, TIGHT_THIRTY_SECONDS};
 use crate::topology::NodeState;
+
+/// Like disks become tight at about the same time, and their logs and compactions take each back and forth across that line.
+/// So an outgrown node gives up its places only if it has this many thirty-seconds less room than the others.
+const YIELDING_THIRTY_SECONDS: i64 = 4;
+/// And it is given none while it has this many less.
+const AVOIDED_THIRTY_SECONDS: i64 = 2;
 
 pub struct Members {
     me: NodeId,
@@ -15,7 +21,7 @@ pub struct Members {
     living: SmallVec<[Member; 4]>,
     /// The one node whose disk is tight, if two others are alive and theirs are not. The place then carries on as it
     /// would if that node were dead.
-    pub outgrown: Option<NodeId>,
+    outgrown: Option<NodeId>,
 }
 
 struct Member {
@@ -44,6 +50,31 @@ impl Members {
         Members { me, count, living, outgrown }
     }
 
+    /// Whether this node should not lead the place, because its disk is outgrown.
+    pub fn must_yield(&self) -> bool {
+        self.outgrown_by(YIELDING_THIRTY_SECONDS) == Some(self.me)
+    }
+
+    /// The node that should not be given the place for that reason.
+    pub fn avoided(&self) -> Option<NodeId> {
+        self.outgrown_by(AVOIDED_THIRTY_SECONDS)
+    }
+
+    /// The outgrown node, if it is so far beyond being tight, or behind all the others.
+    fn outgrown_by(&self, thirty_seconds: i64) -> Option<NodeId> {
+        let member = self.living.iter().find(|it| Some(it.node) == self.outgrown)?;
+        let Some(own) = member.account.disk.filter(|_| !member.is_short_of_disk) else {
+            return self.outgrown;
+        };
+        let is_far_ahead = |other: &Member| {
+            other.account.disk.is_none_or(|it| it.free_bytes(0) > own.free_bytes(-thirty_seconds))
+        };
+        let mut others = self.living.iter().filter(|it| it.node != member.node);
+        let is_clear =
+            own.free_bytes(TIGHT_THIRTY_SECONDS - thirty_seconds) < 0 || others.all(is_far_ahead);
+        self.outgrown.filter(|_| is_clear)
+    }
+
     pub fn accounts(&self) -> impl Iterator<Item = Account> {
         self.living.iter().map(|it| it.account)
     }
@@ -53,9 +84,12 @@ impl Members {
         self.limiting_disks().map(|it| it.account)
     }
 
-    /// The least room among those disks, but for the nodes that are left out.
+    /// The least room among those disks, but for the nodes that are left out. A leader that is outgrown and stays counts no
+    /// more than it would as a follower.
     pub fn disk_without(&self, is_left_out: impl Fn(NodeId) -> bool) -> Option<Headroom> {
-        let rest = self.limiting_disks().filter(|it| !is_left_out(it.node));
+        let staying = self.outgrown.filter(|it| *it == self.me && !self.must_yield());
+        let rest =
+            self.limiting_disks().filter(|it| !is_left_out(it.node) && Some(it.node) != staying);
         Headroom::least(rest.filter_map(|it| it.account.disk))
     }
 
@@ -90,5 +124,43 @@ impl Members {
         let all = self.living.iter().filter(|_| !is_short);
         let least = all.filter_map(|it| Some((room(it.account)?.free_mib, it.node))).min();
         least.map_or(self.me, |(_, node)| node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use waypoint_place::Moment;
+
+    use super::*;
+
+    /// The first is this node's. Each disk has 3,200 MiB, so it is tight with under 900.
+    fn with_free_mib(free: [i32; 3]) -> Members {
+        let state = |free_mib| {
+            let disk = Some(Headroom { free_mib, whole_mib: 3200 });
+            let account = Account { disk, ..Account::default() };
+            NodeState { alive_since: Some(Moment(0)), account, ..NodeState::default() }
+        };
+        Members::new(NodeId(0), (0..).map(NodeId).zip(free.map(state)))
+    }
+
+    #[test]
+    fn a_leader_yields_for_its_disk_only_if_the_others_have_clearly_more_room() {
+        for (free, must_yield, room_mib) in [
+            ([880, 920, 950], false, 920),
+            ([600, 920, 3000], false, 920),
+            ([880, 2000, 3000], true, 880),
+            ([490, 900, 3000], true, 490),
+            ([490, 880, 3000], false, 490),
+        ] {
+            let members = with_free_mib(free);
+            let room = members.disk_without(|_| false).unwrap();
+            assert_eq!((members.must_yield(), room.free_mib), (must_yield, room_mib), "{free:?}");
+        }
+    }
+
+    #[test]
+    fn a_node_that_has_yielded_is_not_given_its_places_straight_back() {
+        assert_eq!(with_free_mib([950, 600, 950]).avoided(), Some(NodeId(1)));
+        assert_eq!(with_free_mib([950, 880, 950]).avoided(), None);
     }
 }

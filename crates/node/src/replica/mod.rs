@@ -640,7 +640,7 @@ impl Replica {
             .fit_to_lead(view, &self.raft, &self.slots)
             .filter(|node| !view.node(*node).is_too_slow)
             .filter(|node| load == 0 || !view.followers.is_slow(*node))
-            .filter(|node| view.outgrown_node(group.place()) != Some(*node))
+            .filter(|node| view.members(group.place()).avoided() != Some(*node))
             .collect();
         let agents = self.place.state().current()?.agents();
         let away_for = (preferred_leader != view.me).then_some(self.tenure.as_ref()?.led_for);

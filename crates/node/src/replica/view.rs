@@ -95,13 +95,8 @@ impl View {
         self.programs.contains_key(&hash)
     }
 
-    fn members(&self, place: PlaceId) -> Members {
+    pub fn members(&self, place: PlaceId) -> Members {
         Members::new(self.me, self.topology.map.members(place).map(|node| (node, self.node(node))))
-    }
-
-    /// See [`Members::outgrown`].
-    pub fn outgrown_node(&self, place: PlaceId) -> Option<NodeId> {
-        self.members(place).outgrown
     }
 
     /// Whether the place must give the flushes of one of its nodes time to catch up.
@@ -132,7 +127,7 @@ impl View {
             has_absent_node: (self.topology.map.members(outputs.group.place()))
                 .any(|node| node != self.me && !self.is_alive(node)),
             memory_beside_mail: Headroom::least(accounts().filter_map(|it| it.memory_beside_mail)),
-            disk: Headroom::least(members.disk_accounts().filter_map(|it| it.disk)),
+            disk: members.disk_without(|_| false),
             free_disk: members.free_disk(),
             share_bytes: self.pressure.share_bytes,
             counted_bytes: outputs.counted_bytes,

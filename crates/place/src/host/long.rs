@@ -133,7 +133,9 @@ impl Step {
 
     pub fn urgency(&self) -> Urgency {
         match &self.work {
-            Work::Agents(it) => Urgency { since: it.since, is_awaited: it.gives_way.clone() },
+            Work::Agents(it) => {
+                Urgency { since: it.since, is_awaited: Some(it.is_awaited.clone()) }
+            }
             _ => Urgency::default(),
         }
     }

@@ -14,7 +14,7 @@
 //!
 //! Locks only ensure progress. The gate checks every step, whether it has held a lock or not.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -23,6 +23,7 @@ use waypoint_machine::TableOperation;
 
 use super::Input;
 use super::fair::Tenant;
+use super::row_index::RowIndex;
 use crate::command::Command;
 use crate::handoff::letter::Letter;
 use crate::handoff::message::{Body, Cargo, Message};
@@ -43,7 +44,9 @@ pub struct Lock {
     pub rows: Footprint,
     pub lapses_at: Option<Moment>,
     pub has_lapsed: bool,
-    pub gives_way: Arc<AtomicBool>,
+    /// The series' flags of these names.
+    pub is_awaited: Arc<AtomicBool>,
+    pub gives_way: Option<Arc<AtomicBool>>,
 }
 
 /// Who holds a lock, or asks for one.
@@ -79,8 +82,30 @@ enum Writer {
 }
 
 #[derive(Default)]
+struct Held {
+    /// Those that were taken first, and so lapse first, have the lowest series.
+    all: BTreeMap<SeriesId, Box<Lock>>,
+    by_rows: RowIndex<SeriesId>,
+}
+
+impl Held {
+    fn on(&self, rows: &Footprint) -> impl Iterator<Item = &Lock> + use<'_> {
+        let found = self.by_rows.find(rows, |series| &self.all[&series].rows);
+        found.into_iter().map(|series| &*self.all[&series])
+    }
+
+    fn in_the_way(
+        &self,
+        writer: Option<Tenant>,
+        rows: &Footprint,
+    ) -> impl Iterator<Item = &Lock> + use<'_> {
+        self.on(rows).filter(move |lock| lock.binds(writer))
+    }
+}
+
+#[derive(Default)]
 pub struct Locks {
-    held: Vec<Lock>,
+    held: Held,
     waiters: Vec<Waiter>,
     waiting_input_bytes: usize,
     /// What has waited, and is to be tried again before another lock is taken.
@@ -100,11 +125,10 @@ impl Locks {
 
     /// A series that is running, and would make it useless to start another for these rows.
     pub fn excluding(&self, claimant: Claimant, rows: &Footprint) -> Option<SeriesId> {
-        let found = self.held.iter().find(|lock @ Lock { claimant: holder, .. }| {
+        let found = self.held.on(rows).find(|lock @ Lock { claimant: holder, .. }| {
             (holder.is_exclusive || claimant.is_exclusive)
                 && (holder.tenant == claimant.tenant || holder.rank < claimant.rank)
                 && lock.binds(Some(claimant.tenant))
-                && lock.rows.overlaps(rows)
         });
         found.map(|lock| lock.series)
     }
@@ -114,22 +138,23 @@ impl Locks {
     }
 
     pub fn take(&mut self, lock: Lock) {
-        self.held.push(lock);
+        self.held.by_rows.insert(lock.series, &lock.rows);
+        self.held.all.insert(lock.series, Box::new(lock));
     }
 
     pub fn of(&self, series: Option<SeriesId>) -> Option<&Lock> {
-        self.held.iter().find(|lock| Some(lock.series) == series)
+        self.held.all.get(&series?).map(Box::as_ref)
     }
 
     pub fn next_deadline(&self) -> Option<Moment> {
-        self.held.iter().filter_map(|lock| lock.lapses_at).min()
+        self.held.all.values().find_map(|lock| lock.lapses_at)
     }
 
     /// Returns whether any lock has lapsed.
     pub fn advance(&mut self, now: Moment) -> bool {
         let is_due = self.next_deadline().is_some_and(|due| due <= now);
         if is_due {
-            for lock in &mut self.held {
+            for lock in self.held.all.values_mut() {
                 lock.has_lapsed |= lock.lapses_at.take_if(|due| *due <= now).is_some();
             }
             self.release_waiters();
@@ -139,17 +164,14 @@ impl Locks {
 
     /// Returns whether the series held a lock.
     pub fn release(&mut self, series: SeriesId) -> bool {
-        let Some(at) = self.held.iter().position(|lock| lock.series == series) else {
-            return false;
-        };
-        self.held.remove(at);
+        let Some(lock) = self.held.all.remove(&series) else { return false };
+        self.held.by_rows.remove(series, &lock.rows);
         self.release_waiters();
         true
     }
 
     fn release_waiters(&mut self) {
-        let is_free =
-            |it: &mut Waiter| in_the_way(&self.held, it.tenant, &it.rows).next().is_none();
+        let is_free = |it: &mut Waiter| self.held.in_the_way(it.tenant, &it.rows).next().is_none();
         for waiter in self.waiters.extract_if(.., is_free) {
             match waiter.writer {
                 Writer::Step(id) => self.released_steps.push_back(id),
@@ -168,17 +190,14 @@ impl Locks {
         launch: &LaunchKey,
         writes: &'a [Write],
     ) -> Option<&'a Write> {
-        let mut older = self.older_than(series).peekable();
-        older.peek()?;
-        let (writer, extent) = (Some(Tenant::of(launch)), Footprint::around(writes));
-        older
-            .filter(|lock| lock.binds(writer) && lock.rows.overlaps(&extent))
-            .find_map(|lock| writes.iter().find(|it| lock.rows.has(&it.table, &it.key)))
-    }
-
-    fn older_than(&self, series: Option<SeriesId>) -> impl Iterator<Item = &Lock> {
-        let rank = self.of(series).map_or(u64::MAX, |own| own.claimant.rank);
-        self.held.iter().filter(move |lock| lock.claimant.rank < rank)
+        let own = self.of(series);
+        if self.held.all.len() == usize::from(own.is_some()) {
+            return None;
+        }
+        let rank = own.map_or(u64::MAX, |own| own.claimant.rank);
+        let locks = self.held.in_the_way(Some(Tenant::of(launch)), &Footprint::around(writes));
+        let mut older = locks.filter(|lock| lock.claimant.rank < rank);
+        older.find_map(|lock| writes.iter().find(|it| lock.rows.has(&it.table, &it.key)))
     }
 
     /// Makes an inline step wait until it may write these rows.
@@ -187,22 +206,23 @@ impl Locks {
     }
 
     fn add_waiter(&mut self, waiter: Waiter) {
-        let locks = in_the_way(&self.held, waiter.tenant, &waiter.rows);
-        let count = locks.inspect(|lock| lock.gives_way.store(true, Relaxed)).count();
+        let locks = self.held.in_the_way(waiter.tenant, &waiter.rows);
+        let flags = locks.flat_map(|lock| lock.gives_way.iter().chain([&lock.is_awaited]));
+        let count = flags.inspect(|flag| flag.store(true, Relaxed)).count();
         assert!(count > 0, "a writer waits for no lock");
         self.waiters.push(waiter);
     }
 
     /// Gives the input back, unless it must wait.
     pub fn admit(&mut self, input: Input) -> Option<Input> {
-        if self.held.is_empty() || self.waiting_input_bytes > WAITING_INPUT_BYTES_MAX {
+        if self.held.all.is_empty() || self.waiting_input_bytes > WAITING_INPUT_BYTES_MAX {
             return Some(input);
         }
         let ((launch, table, operations), mut rows) =
             (table_operations(&input), Footprint::default());
         operations.iter().filter_map(written_key).for_each(|key| rows.add_key(table, key));
         let tenant = launch.map(Tenant::of);
-        if rows.is_empty() || in_the_way(&self.held, tenant, &rows).next().is_none() {
+        if rows.is_empty() || self.held.in_the_way(tenant, &rows).next().is_none() {
             return Some(input);
         }
         self.waiting_input_bytes += input.size_bytes();
@@ -220,18 +240,10 @@ impl Locks {
 
     /// For a place that has halted.
     pub fn drain_inputs(&mut self) -> impl Iterator<Item = Input> {
-        self.held.clear();
+        self.held = Held::default();
         self.release_waiters();
         self.released_inputs.drain(..)
     }
-}
-
-fn in_the_way<'a>(
-    held: &'a [Lock],
-    writer: Option<Tenant>,
-    rows: &'a Footprint,
-) -> impl Iterator<Item = &'a Lock> {
-    held.iter().filter(move |lock| lock.binds(writer) && lock.rows.overlaps(rows))
 }
 
 /// The launch that an input is from, the table that it uses, and what it does there.

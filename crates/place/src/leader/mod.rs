@@ -38,6 +38,7 @@ mod restore;
 mod retire;
 mod room;
 mod rouse;
+mod row_index;
 mod salvage;
 mod saving;
 mod scan;
@@ -464,6 +465,7 @@ impl Leader {
         if self.can_work() && self.may_run_agents() {
             self.start_workers(context);
         }
+        self.hasten_awaited_series();
         self.survey_stalls(context);
         let is_reviewed = !self.is_calm();
         if is_reviewed {

@@ -123,6 +123,8 @@ impl Leader {
         let is_its_turn = !self.clock.tickets.has_any_before(timeout.time);
         if is_its_turn {
             self.close_time(timeout.time);
+        } else {
+            self.clock.tickets.note_awaited(timeout.time);
         }
         is_its_turn
     }

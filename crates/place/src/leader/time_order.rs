@@ -8,7 +8,7 @@
 //!   New tickets are always later than the closed time.
 //! - **Speed.** So that few are late, steps and timeouts wait for their *turn*: until no earlier ticket is held. Short
 //!   steps hold theirs, so they run side by side and are recorded in order (`schedule/line.rs`). Nobody waits longer than
-//!   [`PATIENCE`] for one that is still running.
+//!   [`PATIENCE`] for one that is still running, and one that is awaited goes to the front of the host's queue.
 //! - **Progress.** A late step gets its next ticket in the future, further ahead than it took. It waits for that time, and
 //!   keeps nobody waiting until then.
 //!
@@ -39,6 +39,8 @@ pub struct Tickets {
     passed: Timestamp,
     /// When each waiter's patience ends, and its turn. Oldest first.
     waiters: VecDeque<(Moment, Timestamp)>,
+    /// The latest turn that has come to be awaited since this was taken.
+    awaited: Option<Timestamp>,
 }
 
 fn after(time: Timestamp, micros: u64) -> Timestamp {
@@ -137,7 +139,17 @@ impl Tickets {
     pub fn begin_wait(&mut self, now: Moment, turn: Timestamp) {
         if self.has_any_before(turn) && self.waiters.back().is_none_or(|(_, last)| *last < turn) {
             self.waiters.push_back((now + PATIENCE, turn));
+            self.note_awaited(turn);
         }
+    }
+
+    /// For a waiter that counts its own patience.
+    pub fn note_awaited(&mut self, turn: Timestamp) {
+        self.awaited = self.awaited.max(Some(turn));
+    }
+
+    pub fn take_awaited_turn(&mut self) -> Option<Timestamp> {
+        self.awaited.take()
     }
 
     /// Stops waiting for the running steps before this turn.

@@ -11,7 +11,7 @@ use crate::ids::{Moment, ResidentId};
 use crate::store::tables::Tables;
 
 /// Numbers the series of one leader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SeriesId(pub u64);
 
 pub struct Series {
@@ -22,7 +22,9 @@ pub struct Series {
     /// All of one tenant. Only the first may have been paused.
     pub(crate) steps: Vec<AgentStep>,
     pub(crate) tables: Tables,
-    /// Present if the series holds a lock. The leader sets it when a writer waits, and no further step then begins.
+    /// The leader sets this when a writer waits for its lock, or a step for its ticket. See `Urgency::is_awaited`.
+    pub(crate) is_awaited: Arc<AtomicBool>,
+    /// Present if it has several steps. The leader sets it when a writer waits, and no further step then begins.
     pub(crate) gives_way: Option<Arc<AtomicBool>>,
 }
 

@@ -41,7 +41,7 @@ struct Tree {
 type End = SmallVec<[u8; 24]>;
 
 /// A range of one table's keys.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Span<'a> {
     pub table: &'a str,
     pub first: &'a str,
@@ -228,7 +228,7 @@ impl Footprint {
         self.span_around(table, key).is_some()
     }
 
-    /// A busy place compares each step with all its lanes and locks, which nearly always have one span.
+    /// Lanes and locks nearly always have one span.
     #[inline]
     pub fn overlaps(&self, other: &Footprint) -> bool {
         match (&self.tables[..], &other.tables[..]) {

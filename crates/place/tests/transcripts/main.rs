@@ -21,6 +21,7 @@ mod clocks;
 mod conflicts;
 mod convoys;
 mod credits;
+mod crowds;
 mod databases;
 mod deadlines;
 mod elision;

@@ -81,15 +81,15 @@ def plain():
     stock.put('plain', 0)
 def main():
     visit('first')
-    for aisle in range(200):
-        spawn(plain) if aisle == 70 else spawn(visit, aisle)
+    for aisle in range(800):
+        spawn(plain) if aisle == 280 else spawn(visit, aisle)
 ";
     let mut world = World::new();
     world.parks_steps = true;
     world.launch(Limits::default(), source);
     world.pass(0.5);
     (0..3).for_each(|_| world.unpark_and_keep_parking(A));
-    assert!(world.row(A, "plain").is_some() && world.row(A, "199/").is_none());
+    assert!(world.row(A, "plain").is_some() && world.row(A, "799/").is_none());
 }
 
 #[test]

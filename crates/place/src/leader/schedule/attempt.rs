@@ -128,6 +128,7 @@ impl Leader {
     ) -> AgentStep {
         self.scheduler.note_batch_of(&resident.terms.launch);
         let from_home = resident.resume_after_credit();
+        let booked_micros = self.take_booked_micros(id);
         let state = self.draft.state();
         let program = context.programs.get(&resident.terms.program);
         AgentStep {
@@ -139,7 +140,7 @@ impl Leader {
             bindings: state.outside.bindings.clone(),
             clock: self.clock.now(),
             time_of_day: self.clock.time_of_day(),
-            ticket: self.clock.ticket_for(&resident, 0, 0),
+            ticket: self.clock.ticket_for(&resident, 0, booked_micros),
             seed: self.scheduler.seed_for(id),
             cancellation: Cancellation::strongest([
                 from_home,

@@ -81,9 +81,7 @@ impl Leader {
 
     /// Takes to the gate every step whose turn has come.
     pub(super) fn take_turns(&mut self, context: Context<'_>) {
-        self.clock.tickets.expire(context.now);
         while self.take_turn_of_series(context) || self.take_turns_of_convoy(context) {}
-        self.clock.tickets.expire(context.now);
     }
 
     fn take_turn_of_series(&mut self, context: Context<'_>) -> bool {

@@ -21,6 +21,7 @@ mod arrivals;
 mod attempt;
 mod backlog;
 mod blocked;
+mod bookings;
 mod confirm;
 mod convoy;
 mod cost;
@@ -36,7 +37,7 @@ use self::arrivals::Arrivals;
 pub use self::blocked::{Blocked, BlockedSteps};
 use self::convoy::Convoy;
 pub use self::cost::Costs;
-use self::lanes::{Habits, Lanes};
+use self::lanes::{Habits, LaneId, Lanes, Member};
 use self::line::Line;
 use self::workers::{Pool, Workers};
 use super::Leader;
@@ -78,6 +79,7 @@ pub struct Scheduler {
     isolated: VecDeque<ResidentId>,
     lanes: Lanes,
     habits: Habits,
+    bookings: bookings::Bookings,
     drain_rate: backlog::DrainRate,
     pub(super) arrivals: Arrivals,
     workers: Workers,
@@ -105,12 +107,20 @@ struct Retry {
     lead_micros: Option<u64>,
     /// And how wide.
     width_micros: u64,
+    /// See `bookings.rs`.
+    booked_micros: u64,
     /// The end of its wait for a larger host, so that it does not wait twice.
     patient_until: Option<Moment>,
     /// The use of the map for which it has waited already.
     confirmed: MapUse,
     /// The one that its latest attempt knew of.
     cancellation: Option<Cancellation>,
+}
+
+impl Retry {
+    fn member(&self, id: ResidentId) -> Member {
+        Member { rank: self.rank, id, pool: if self.is_long { Pool::Long } else { Pool::Short } }
+    }
 }
 
 impl Scheduler {
@@ -190,12 +200,8 @@ impl Scheduler {
         self.usual_fuel = (3 * self.usual_fuel + fuel.min(u32::MAX.into())) / 4;
     }
 
-    fn pool_of(&self, id: ResidentId) -> Pool {
-        if self.retries[&id].is_long { Pool::Long } else { Pool::Short }
-    }
-
-    fn next_lane(&self, draft: &Draft) -> Option<(u64, usize)> {
-        self.lanes.next(|tenant, id| self.workers.has_room(draft, self.pool_of(id), tenant, id))
+    fn next_lane(&self, draft: &Draft) -> Option<(u64, LaneId)> {
+        self.lanes.next(|tenant, it| self.workers.has_room(draft, it.pool, tenant, it.id))
     }
 
     /// The next step outside the lanes that there is room for.
@@ -245,6 +251,7 @@ impl Scheduler {
             overtaken: 0,
             lead_micros: None,
             width_micros: 0,
+            booked_micros: 0,
             patient_until: None,
             confirmed: MapUse::None,
             cancellation,

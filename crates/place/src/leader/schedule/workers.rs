@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::arrivals::Accepted;
 use super::gate::{Discarded, Finished};
-use super::lanes::Stall;
+use super::lanes::{LaneId, Stall};
 use crate::agent::cancellation::Cancellation;
 use crate::host::long::Work;
 use crate::host::{Context, Output};
@@ -21,9 +21,12 @@ use crate::step::{
 use crate::store::footprint::Footprint;
 
 /// How many series each tenant may have under way. The host decides how many of them really run at once.
-/// A short one spends most of its time on the way to its worker and back.
-const SHORT_SERIES_MAX: usize = 64;
+/// A short one spends some 30 ms on the way to its worker and back, and in the line.
+const SHORT_SERIES_MAX: usize = 256;
 const LONG_SERIES_MAX: usize = 8;
+/// While those that are back from their workers have this much to record, fewer short ones may be under way.
+const RETURNED_BYTES_MAX: usize = 16 << 20;
+const BULKY_SERIES_MAX: usize = 64;
 const SERIES_STEPS_MAX: usize = 64;
 /// The images of a series' steps, besides the last.
 const SERIES_BYTES_MAX: usize = 2 << 20;
@@ -54,6 +57,8 @@ pub struct Workers {
     paused_bytes: usize,
     /// What the steps of [`Pool::Inline`] have to record.
     inline_bytes: usize,
+    /// The same for the other series in the line.
+    returned_bytes: usize,
     /// The residents whose heavy steps were discarded because their owner was resting. See `rest.rs`.
     pub postponed: BTreeMap<ResidentId, Tenant>,
 }
@@ -70,8 +75,11 @@ struct Running {
     /// The version of its oldest copy of the tables.
     version: u64,
     paused_bytes: usize,
+    returned_bytes: usize,
     /// A long step gives up when this is set.
     stop: Option<Arc<AtomicBool>>,
+    /// The series' flag, until that has been set.
+    is_awaited: Option<Arc<AtomicBool>>,
 }
 
 impl Running {
@@ -118,6 +126,7 @@ impl Workers {
         let cancellation = || draft.cancellation_of(state.residents.get(id)?);
         let at_once_max = match pool {
             _ if self.postponed.values().any(|it| *it == tenant) => 1,
+            Pool::Short if self.returned_bytes > RETURNED_BYTES_MAX => BULKY_SERIES_MAX,
             Pool::Short => SHORT_SERIES_MAX,
             _ => LONG_SERIES_MAX,
         };
@@ -145,7 +154,16 @@ impl Workers {
         self.steps -= running.steps.len();
         self.paused_bytes -= running.paused_bytes;
         self.inline_bytes -= running.inline_bytes();
+        self.returned_bytes -= running.returned_bytes;
         running
+    }
+
+    /// Has the host begin the series before this turn at once. Its queue may be longer than anybody's patience.
+    fn hasten_before(&mut self, turn: Timestamp) {
+        let earlier = self.running.values_mut().filter(|it| it.steps[0].1.first < turn);
+        let flags =
+            earlier.filter(|it| it.pool == Pool::Short).filter_map(|it| it.is_awaited.take());
+        flags.for_each(|flag| flag.store(true, Relaxed));
     }
 
     fn oldest_version(&self) -> Option<u64> {
@@ -166,15 +184,17 @@ impl Leader {
         let own_rows = self.scheduler.habits.rewrites(tenant).then_some(&step.reads.first_scan);
         if !retry.contested.is_empty() {
             let lane = self.scheduler.lanes.open(context.now, tenant, &retry.contested);
-            lane.steps.push_front((retry.rank, id));
+            self.scheduler.lanes.change(lane, |lane| lane.steps.push_front(retry.member(id)));
         // A long step would hold up a whole lane, so it joins one only after a conflict of its own.
         } else if !retry.is_long
             && let Some(lane) =
                 self.scheduler.lanes.find(context.now, tenant, &step.wanted_rows(), own_rows)
         {
-            // The steps before it are going to change what it has read.
-            is_kept &= !lane.is_exclusive || (lane.steps.is_empty() && lane.stall.is_none());
-            lane.steps.push_back((retry.rank, id));
+            self.scheduler.lanes.change(lane, |lane| {
+                // The steps before it are going to change what it has read.
+                is_kept &= !lane.is_exclusive || (lane.steps.is_empty() && lane.stall.is_none());
+                lane.steps.push_back(retry.member(id));
+            });
         } else {
             self.scheduler.queue_of(id).push(tenant, id);
         }
@@ -190,7 +210,8 @@ impl Leader {
         if retry.contested.is_empty() {
             return self.scheduler.queue_of(id).push_front(tenant, id);
         }
-        self.scheduler.lanes.open(now, tenant, &retry.contested).steps.push_front((retry.rank, id));
+        let lane = self.scheduler.lanes.open(now, tenant, &retry.contested);
+        self.scheduler.lanes.change(lane, |lane| lane.steps.push_front(retry.member(id)));
     }
 
     /// Sends off all the steps that there is room for, oldest first. This ends a turn, so that a lane's steps leave together.
@@ -201,7 +222,7 @@ impl Leader {
             let rank_max = lane.map_or(u64::MAX, |(rank, _)| rank);
             match (self.scheduler.next_for_worker(&self.draft, rank_max), lane) {
                 (Some((id, pool)), _) => self.start_alone(context, id, pool),
-                (None, Some((_, position))) => self.start_lane(context, position),
+                (None, Some((_, lane))) => self.start_lane(context, lane),
                 (None, None) => return,
             }
         }
@@ -227,49 +248,49 @@ impl Leader {
     }
 
     /// Starts a series with the lane's first steps, or finds that the lane must wait.
-    fn start_lane(&mut self, context: Context<'_>, position: usize) {
+    fn start_lane(&mut self, context: Context<'_>, lane_id: LaneId) {
         let (lanes, retries) = (&self.scheduler.lanes, &self.scheduler.retries);
-        let lane = lanes.get(position);
-        let (first, pool) = (&retries[&lane.steps[0].1], self.scheduler.pool_of(lane.steps[0].1));
+        let lane = lanes.get(lane_id);
+        let (first, pool) = (&retries[&lane.steps[0].id], lane.steps[0].pool);
         let claimant = Claimant {
             tenant: lane.tenant,
             rank: first.rank,
             is_exclusive: lane.is_exclusive,
             is_foreseen: !lane.has_had_conflict && first.contested.is_empty(),
         };
-        let stall = self.locks.excluding(claimant, &lane.rows).map(Stall::Lock);
+        let stall = self.locks.excluding(claimant, lane.rows()).map(Stall::Lock);
         if let Some(stall) =
-            stall.or_else(|| lanes.is_behind_another(position).then_some(Stall::Turn))
+            stall.or_else(|| lanes.is_behind_another(lane_id).then_some(Stall::Turn))
         {
-            return self.scheduler.lanes.get_mut(position).stall = Some(stall);
+            return self.scheduler.lanes.change(lane_id, |lane| lane.stall = Some(stall));
         }
         let count_max = if lane.is_exclusive && !first.is_long { SERIES_STEPS_MAX } else { 1 };
-        let (mut rows, mut count, mut bytes) = (lane.rows.clone(), 0, 0);
-        for (_, id) in lane.steps.iter().take(count_max) {
+        let (mut rows, mut ids, mut bytes) = (lane.rows().clone(), Vec::new(), 0);
+        for member in lane.steps.iter().take(count_max) {
+            let retry = &retries[&member.id];
             // A ticket in the future would hold up the rest of a series.
-            let is_any_late = first.lead_micros.or(retries[id].lead_micros).is_some();
-            if bytes > SERIES_BYTES_MAX
-                || retries[id].is_long != first.is_long
-                || (is_any_late && count > 0)
-            {
+            let is_any_late = first.lead_micros.or(retry.lead_micros).is_some();
+            if bytes > SERIES_BYTES_MAX || member.pool != pool || (is_any_late && !ids.is_empty()) {
                 break;
             }
-            rows.add_all(&retries[id].read);
-            (count, bytes) = (count + 1, bytes + self.runnable(*id).size_bytes());
+            rows.add_all(&retry.read);
+            ids.push(member.id);
+            bytes += self.runnable(member.id).size_bytes();
         }
-        let lane = self.scheduler.lanes.get_mut(position);
         if self.locks.is_awaited(&rows) {
-            return lane.stall = Some(Stall::Turn);
+            return self.scheduler.lanes.change(lane_id, |lane| lane.stall = Some(Stall::Turn));
         }
-        let rows = [lane.rows.clone(), rows];
-        let mut ids: Vec<_> = lane.steps.drain(..count).map(|(_, id)| id).collect();
+        let (rows, count) = ([lane.rows().clone(), rows], ids.len());
         ids.retain(|id| self.may_leave_for_worker(context, *id));
-        if ids.is_empty() {
-            return self.scheduler.lanes.unstall(None);
+        let lock = Some((claimant, rows));
+        let series = (!ids.is_empty()).then(|| self.start_series(context, pool, ids, lock));
+        self.scheduler.lanes.change(lane_id, |lane| {
+            lane.steps.drain(..count);
+            lane.stall = series.filter(|_| claimant.is_exclusive).map(Stall::Lock);
+        });
+        if series.is_none() {
+            self.scheduler.lanes.unstall(None);
         }
-        let series = self.start_series(context, pool, ids, Some((claimant, rows)));
-        self.scheduler.lanes.get_mut(position).stall =
-            claimant.is_exclusive.then_some(Stall::Lock(series));
     }
 
     fn start_series(
@@ -313,21 +334,20 @@ impl Leader {
         self.scheduler.steps += 1;
         let (id, tables) = (SeriesId(self.scheduler.steps), self.draft.tables().clone());
         self.draft.recent_writes.watch(&tables);
-        let gives_way = lock.map(|(claimant, [contested, rows])| {
+        let (is_awaited, gives_way) = (Arc::default(), (steps.len() > 1).then(Arc::default));
+        if let Some((claimant, [contested, rows])) = lock {
             let lapses = self.scheduler.retries[&ids[0]].overtaken < OVERTAKINGS_MAX;
-            let (lapses_at, flag) = (lapses.then_some(context.now + LAPSE_TIME), Arc::default());
-            let (has_lapsed, gives_way) = (false, Arc::clone(&flag));
             self.locks.take(Lock {
                 series: id,
                 claimant,
                 contested,
                 rows,
-                lapses_at,
-                has_lapsed,
-                gives_way,
+                lapses_at: lapses.then_some(context.now + LAPSE_TIME),
+                has_lapsed: false,
+                is_awaited: Arc::clone(&is_awaited),
+                gives_way: gives_way.clone(),
             });
-            flag
-        });
+        }
         let (version, paused_bytes) = (steps[0].reads.version, steps[0].paused_bytes());
         let (tenant, since) = (self.tenant_of(ids[0]), self.scheduler.retries[&ids[0]].since);
         let running = Running {
@@ -339,11 +359,14 @@ impl Leader {
             back_at: None,
             version,
             paused_bytes,
+            returned_bytes: 0,
             stop,
+            is_awaited: Some(Arc::clone(&is_awaited)),
         };
         self.scheduler.workers.add(id, running);
         let tier = if pool == Pool::Short { Tier::Short } else { Tier::Long };
-        self.run_elsewhere(Work::Agents(Series { id, tier, since, steps, tables, gives_way }));
+        let series = Series { id, tier, since, steps, tables, is_awaited, gives_way };
+        self.run_elsewhere(Work::Agents(series));
         id
     }
 
@@ -371,7 +394,9 @@ impl Leader {
             back_at: Some(now),
             version: step.reads.version,
             paused_bytes: bytes,
+            returned_bytes: 0,
             stop: None,
+            is_awaited: None,
         };
         self.scheduler.workers.add(id, running);
         id
@@ -391,6 +416,8 @@ impl Leader {
         let running =
             self.scheduler.workers.running.get_mut(&done.id).expect("a series comes back once");
         running.back_at = Some(context.now);
+        running.returned_bytes = done.effects().map(Effects::size_bytes).sum();
+        self.scheduler.workers.returned_bytes += running.returned_bytes;
         let (tenant, steps) = (running.tenant, running.steps.clone());
         self.scheduler.note_fuel_of_step(done.fuel_spent / done.attempts.len() as u64);
         self.scheduler.charge_fuel(tenant, done.fuel_spent);
@@ -414,11 +441,12 @@ impl Leader {
             let lock = self.locks.of(Some(series));
             let rows = lock.map(|lock| lock.contested.clone()).unwrap_or_default();
             let lane = self.scheduler.lanes.open(context.now, tenant, &rows);
-            lane.is_exclusive = true;
-            steps[settled..]
-                .iter()
-                .rev()
-                .for_each(|(id, _)| lane.steps.push_front((self.scheduler.retries[id].rank, *id)));
+            self.scheduler.lanes.change(lane, |lane| {
+                lane.is_exclusive = true;
+                for (id, _) in steps[settled..].iter().rev() {
+                    lane.steps.push_front(self.scheduler.retries[id].member(*id));
+                }
+            });
         }
         if self.locks.release(series) {
             self.scheduler.lanes.unstall(Some(series));
@@ -497,6 +525,13 @@ impl Leader {
         Ok(())
     }
 
+    /// Call this at the end of a turn.
+    pub(in crate::leader) fn hasten_awaited_series(&mut self) {
+        if let Some(turn) = self.clock.tickets.take_awaited_turn() {
+            self.scheduler.workers.hasten_before(turn);
+        }
+    }
+
     /// Stops the long steps that must begin again, and finishes those whose turn has come.
     pub(in crate::leader) fn review_workers(&mut self, context: Context<'_>) {
         let queue = self.scheduler.measure_drain_rate(context.now, self.draft.state().id);
@@ -514,7 +549,10 @@ impl Leader {
                 stop.store(true, Relaxed);
             }
         }
+        // Only now, because the steps that a waiter has run out of patience with may have been among this run's inputs.
+        self.clock.tickets.expire(context.now);
         self.take_turns(context);
+        self.clock.tickets.expire(context.now);
         let of_convoy = self.scheduler.convoy.as_ref().and_then(|it| it.oldest_version());
         if self.scheduler.workers.is_idle() && of_convoy.is_none() {
             self.draft.recent_writes = Default::default();
