@@ -559,6 +559,8 @@ impl Packet {
         self.routed.iter().filter(|routed| routed.path.from != sender).count()
     }
 
+    pub fn x_sent(&self) -> Option<(usize, u64)> { Some((self.envelope?.lane as usize, self.wall_clock?.0)) }
+
     pub fn item_count(&self) -> usize {
         self.items.len() + self.routed.len()
     }

@@ -128,8 +128,12 @@ impl Workers {
     }
 
     fn run_batch(&self, batch: ReplicaBatch, inbox: Arc<Inbox>) {
+        let at = Instant::now();
         self.main.run(move || {
+            crate::x::since("batchwait", at);
+            let at = Instant::now();
             batch.run();
+            crate::x::since("batchrun", at);
             inbox.push(Input::BatchDone(batch));
         });
     }
@@ -160,6 +164,7 @@ fn halt_if_stale(kept: std::io::Result<()>) {
     }
 }
 
+thread_local! { static STORES: std::cell::RefCell<std::collections::VecDeque<(waypoint_node::WriteNumber, Instant)>> = Default::default(); }
 pub struct Driver {
     pub node: Node,
     pub handle: crate::handle::NodeHandle,
@@ -235,6 +240,7 @@ impl Driver {
     /// Returns after [`Input::Stop`] or [`Input::StopWanted`], when the log is closed.
     pub fn run(mut self) {
         let mut batch = Vec::new();
+        let mut round_at = Instant::now();
         let (mut held, mut resident) = (HeldWork::default(), ResidentMeter::default());
         loop {
             let began = self.clock.now();
@@ -246,6 +252,16 @@ impl Driver {
             if self.memory.has_changed(|| nodes_on_host(self.node.map(), self.handle.id())) {
                 self.node.handle_less_memory(|settings| self.memory.divide(settings));
             }
+            let [writes, packets] = self.pace.gaps();
+            use crate::x;
+            use std::sync::atomic::Ordering::Relaxed;
+            let (hops, agents, sent) = self.node.x_figures();
+            x::HOPS.store(hops, Relaxed);
+            x::AGENTS.store(agents, Relaxed);
+            x::BATCHES.store(sent, Relaxed);
+            x::ROUNDS.fetch_add(1, Relaxed);
+            x::COMMIT_US.store(self.node.commit_time().as_micros() as u64, Relaxed);
+            self.node.set_gaps(writes, packets, x::get(&x::CLEAR) as u64, x::get(&x::ALIGN) as u64);
             self.node.advance(began);
             self.workers.handed_in.set_node_busy(self.node.is_busy());
             self.dispatch_outputs();
@@ -261,6 +277,7 @@ impl Driver {
             let deadline =
                 deadlines.chain(release).min().and_then(|moment| self.clock.instant(moment));
             self.keepalive.end_round();
+            crate::x::since("round", round_at);
             let due = deadline.map(|deadline| deadline.max(Instant::now()));
             std::thread::sleep(self.pace.pause(Instant::now(), deadline));
             self.inbox.take(&mut batch, INPUTS_PER_ADVANCE_MAX, deadline);
@@ -271,6 +288,7 @@ impl Driver {
                 let was_paused = || self.transport.has_stayed_connected_since(due);
                 self.node.handle_suspended(began, due.elapsed(), was_paused);
             }
+            round_at = Instant::now();
             self.keepalive.begin_round(|| self.node.pings());
             self.pace.begin_round(Instant::now(), self.node.commit_time(), process_cpu_time);
             let now = self.clock.now();
@@ -306,7 +324,7 @@ impl Driver {
                 for packet in packets {
                     self.handle_packet(now, from, packet);
                 }
-                drop(receipt);
+                crate::x::since("inbox", receipt.at);
             }
             Input::RepeatedPing(event, _) => self.handle(now, Input::Transport(event)),
             Input::Transport(Event::Unreachable(peer)) => self.node.handle_unreachable(now, peer),
@@ -320,7 +338,7 @@ impl Driver {
             Input::Transport(Event::Arriving(peer, lane)) => {
                 self.node.handle_arriving(now, peer, lane)
             }
-            Input::Synced(number) => self.node.handle_synced(now, number),
+            Input::Synced(number) => { STORES.with_borrow_mut(|it| while let Some((_, at)) = it.pop_front_if(|it| it.0 <= number) { crate::x::since("store", at) }); self.node.handle_synced(now, number) }
             Input::BatchDone(batch) => self.node.handle_batch_done(now, batch),
             Input::JobDone(done) => {
                 if done.is_large_step() {
@@ -357,6 +375,10 @@ impl Driver {
         }
         match packet.decode() {
             Ok(packet) => {
+                if let Some((lane, at)) = packet.x_sent() {
+                    let wall = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as i64;
+                    crate::x::stage(["wayC", "wayN", "wayB"][lane], wall - at as i64);
+                }
                 self.pace.count(from, packet.item_count());
                 self.node.handle_packet(now, from, packet);
             }
@@ -375,7 +397,7 @@ impl Driver {
         while let Some(output) = self.node.poll_output() {
             match output {
                 Output::Send { to, lane, packet } => packets.push((to, lane, Encoded::of(packet))),
-                Output::Store { number, writes } => self.log.store(number, writes),
+                Output::Store { number, writes } => { STORES.with_borrow_mut(|it| it.push_back((number, Instant::now()))); self.log.store(number, writes) }
                 Output::Map(map) => self.adopt(map),
                 Output::MapTrust(trust) => drop(self.map_trusts.send_replace(trust)),
                 Output::StartFrom(map) => self.start_from(&map),

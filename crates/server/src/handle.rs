@@ -178,12 +178,19 @@ impl NodeHandle {
         let _permit = shared.permits.acquire().await;
         let id = RequestId(shared.next_request.fetch_add(1, Ordering::Relaxed));
         let (responder, response) = oneshot::channel();
+        let kind = match &request {
+            Request::Command { command, .. } if command.reads_table() => Some(0),
+            Request::Command { command: waypoint_place::Command::Table { .. }, .. } => Some(1),
+            _ => None,
+        };
+        let began = Instant::now();
         shared.parts.inbox.push(Input::Request { id, request, responder });
 
         let mut open = OpenRequest { id, inbox: &shared.parts.inbox, is_answered: false };
         // Without a response the node has stopped, and the client's connection is about to close.
         let Ok(response) = response.await else { return future::pending().await };
         open.mark_answered();
+        if let Some(kind) = kind { crate::x::TIMES.lock()[kind].push(began.elapsed().as_micros() as u32) }
         response
     }
 }

@@ -82,6 +82,7 @@ mod store;
 pub mod transport;
 mod uptimes;
 mod usage;
+mod x;
 mod watermark;
 
 pub use error::ServeError;
@@ -92,3 +93,13 @@ pub use logging::{LogFormat, Logging, start_logging};
 pub use process::{keep_files_private, raise_open_file_limit};
 pub use serve::{compatibility, serve};
 pub use set_aside::file_name;
+
+#[macro_export]
+macro_rules! x {
+    ($name:literal, $default:expr) => {{
+        static V: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var($name).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
+        });
+        *V
+    }};
+}

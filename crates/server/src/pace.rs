@@ -79,10 +79,15 @@ impl Pace {
             let is_short_of_cpu =
                 self.window_began_at_cpu.saturating_sub(cpu_before) * 2 > window * self.cores;
             self.has_many_senders = self.window_senders.count_ones() >= MANY_SENDERS_MIN;
-            self.is_busy = self.window_items / rounds >= BUSY_ITEMS_PER_ROUND_MIN
-                && (self.has_many_senders || is_short_of_cpu);
+            self.is_busy = self.window_items / rounds >= (crate::x::get(&crate::x::ITEMS) as u64) as usize
+                && (self.has_many_senders || is_short_of_cpu || (crate::x::get(&crate::x::BUSY) as u64) == 1);
             (self.window_began_at, self.window_items, self.window_senders) = (now, 0, 0);
         }
+    }
+
+    pub fn gaps(&self) -> [Duration; 2] {
+        [(crate::x::get(&crate::x::SYNC) as u64), (crate::x::get(&crate::x::SEND) as u64)]
+            .map(|it| Duration::from_micros(if self.is_busy { it } else { 0 }))
     }
 
     pub fn count(&mut self, from: NodeId, items: usize) {
@@ -94,9 +99,10 @@ impl Pace {
     /// passed. A deadline in the future does not shorten the pause, because a busy node has a timer
     /// for nearly every millisecond. Such a timer may therefore fire one round late.
     pub fn pause(&self, now: Instant, deadline: Option<Instant>) -> Duration {
-        let may_pause = self.is_busy && deadline.is_none_or(|deadline| deadline > now);
+        let may_pause = self.is_busy
+            && ((crate::x::get(&crate::x::ALWAYS) as u64) == 1 || deadline.is_none_or(|deadline| deadline > now));
         let round =
-            if self.has_many_senders { self.busy_round } else { BUSY_ROUND_WITH_FEW_SENDERS };
+            if self.has_many_senders { self.busy_round } else { Duration::from_micros(2 * (crate::x::get(&crate::x::ROUND) as u64)) };
         let due = if may_pause { self.round_began_at + round / self.rounds_per_input } else { now };
         due.saturating_duration_since(now)
     }

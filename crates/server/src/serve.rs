@@ -65,11 +65,13 @@ pub fn serve(
 ) -> Result<(), ServeError> {
     process::raise_open_file_limit();
     process::prefer_quick_wakeups();
+    crate::x::start();
     let cluster = Cluster::open(cluster_directory)?;
     let id = cluster.find_node(name)?;
     let configuration = Configuration::read(cluster_directory)?;
     let cores =
         configuration.cores.map_or_else(|| share_of_cores(cluster.map(), id), |it| it.get().into());
+    let cores = crate::x!("X_CORES", 0).try_into().ok().filter(|it| *it > 0).unwrap_or(cores);
     let step_cores = configuration
         .cores
         .map_or_else(|| cores.max(machine_cores().min(BORROWED_CORES_MAX)), |_| cores);
@@ -299,7 +301,7 @@ pub(crate) fn nodes_on_host(map: &ClusterMap, id: NodeId) -> usize {
 
 /// With a core or two to itself, a node does its networking on the thread that called `serve`.
 fn network_runtime(cores: usize) -> io::Result<Runtime> {
-    match cores.div_ceil(2).min((cores / CORES_PER_NETWORK_THREAD).clamp(2, NETWORK_THREADS_MAX)) {
+    match cores.div_ceil(2).min((cores / CORES_PER_NETWORK_THREAD).clamp(2, NETWORK_THREADS_MAX)).min(crate::x!("X_NET", 9) as usize) {
         1 => runtime::Builder::new_current_thread().enable_all().build(),
         threads => runtime::Builder::new_multi_thread()
             .worker_threads(threads)

@@ -138,16 +138,25 @@ impl Packets {
 
     /// Saves the control lane's packet if it holds only acknowledgements and verdicts, by moving them
     /// into the normal lane's. Unless that lane is known to be clear, nobody may be waiting for any of them.
-    pub fn piggyback_answers(&mut self, is_clear: bool) {
+    pub fn piggyback_answers(&mut self, is_clear: bool, vouches: bool) {
         let [control, normal, _] = &mut self.lanes;
         if let ([answers], [.., carrier]) = (&mut control[..], &mut normal[..])
             && (is_clear || !answers.is_urgent)
             && !answers.items.is_empty()
             && answers.routed.is_empty()
-            && answers.items.iter().all(Item::is_routine_answer)
+            && answers.items.iter().all(|it| it.is_routine_answer() || (vouches && matches!(it, Item::Vouch(_) | Item::WantVouch { .. })))
         {
             carrier.items.append(&mut answers.items);
             control.clear();
+            stat("merged".into());
+        } else if !control.is_empty() && stats_on() {
+            let other = control[0].items.iter().find(|it| !it.is_routine_answer() && !matches!(it, Item::Vouch(_) | Item::WantVouch { .. }));
+            let name = match other {
+                Some(Item::Raft { message, .. }) => format!("{message:?}").chars().take(10).collect(),
+                Some(it) => format!("{it:?}").chars().take(5).collect(),
+                None => String::new(),
+            };
+            stat(format!("clear={is_clear} carrier={} {name}", !normal.is_empty()));
         }
     }
 }
@@ -195,5 +204,21 @@ mod tests {
         assert_eq!([0, 1, 2, 3].map(|now| round(outbox, Moment(now), heavy)), [1, 0, 2, 0]);
         outbox.open(PEER, Lane::Control);
         assert_eq!(round(outbox, Moment(4), &[]), 1);
+    }
+}
+
+fn stats_on() -> bool {
+    static V: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_STATS").is_ok());
+    *V
+}
+fn stat(name: String) {
+    static S: std::sync::Mutex<(u64, std::collections::BTreeMap<String, u64>)> = std::sync::Mutex::new((0, std::collections::BTreeMap::new()));
+    if !stats_on() { return }
+    let mut s = S.lock().unwrap();
+    s.0 += 1;
+    *s.1.entry(name).or_default() += 1;
+    if s.0 % 3000 == 0 {
+        let _ = std::fs::write(format!("/work/run/rounds/stats.{}.{}", std::process::id(), s.0), format!("{:#?}", s.1));
+        s.1.clear();
     }
 }

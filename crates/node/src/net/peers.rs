@@ -57,6 +57,7 @@ const PAUSE_UNNOTICED_MAX: Duration = Duration::from_secs(1);
 const AGE_GAP: u64 = 1 << 20;
 
 pub struct Peers {
+    pub x_clear: u64,
     age: u64,
     me: NodeId,
     incarnation: Incarnation,
@@ -146,6 +147,7 @@ impl Peers {
         let (next_tick, local) = (now + settings.ping_interval, VecDeque::new());
         Peers {
             age: 0,
+            x_clear: 0,
             me,
             incarnation,
             overlay: Overlay::new(me, settings.clone(), map),
@@ -591,7 +593,7 @@ impl Peers {
             let is_clear = self.may_piggyback(now, to);
             // The normal lane of a slow link may have a long queue.
             if is_clear || !self.flows.is_far(to) {
-                packets.piggyback_answers(is_clear);
+                packets.piggyback_answers(is_clear, self.x_clear > 0);
             }
             for lane in Lane::ALL {
                 for contents in packets.take(lane) {
@@ -608,7 +610,7 @@ impl Peers {
     /// that lane needs its own packet anyway.
     fn may_piggyback(&self, now: Moment, to: NodeId) -> bool {
         self.neighbours.get(to).is_some_and(|neighbour| {
-            neighbour.window.normal_bytes_in_flight() <= PIGGYBACK_FLIGHT_BYTES_MAX
+            neighbour.window.normal_bytes_in_flight() <= PIGGYBACK_FLIGHT_BYTES_MAX.max(self.x_clear << 10)
                 && now.since(neighbour.control_sent_at)
                     < self.settings.ping_interval / 2 * self.slowdown.into()
         })

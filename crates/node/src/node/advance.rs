@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use waypoint_place::{Moment, OwnerCounts, PlaceId};
 
@@ -44,6 +45,20 @@ impl Node {
     fn end_round(&mut self) {
         let now = self.now.moment;
         self.code.link_fetched(&mut self.outputs);
+        if self.writes.may_go(now) {
+            self.issue_writes();
+        }
+        if self.packets.may_go(now) {
+            let count = self.peers.flush(self.now, &mut self.outputs.for_host);
+            self.counters.packets_sent += count;
+            if count > 0 {
+                self.packets.note_gone(self.now);
+            }
+        }
+    }
+
+    fn issue_writes(&mut self) {
+        let now = self.now.moment;
         self.bookmarks.mark(&mut self.writer, &mut self.scheduler.intact);
         let probe_at = self.health.disk.probe_at(&self.settings, &self.writer);
         if self.writer.has_open_batch() || probe_at.is_some_and(|due| due <= now) {
@@ -51,8 +66,17 @@ impl Node {
             self.peers.note_batch_of_writes();
             self.load.note_write(now, number);
             self.outputs.push(Output::Store { number, writes });
+            self.writes.note_gone(self.now);
         }
-        self.counters.packets_sent += self.peers.flush(self.now, &mut self.outputs.for_host);
+    }
+
+    pub fn x_figures(&self) -> (u64, u64, u64) { (self.counters.hops, self.scheduler.load().agents_under_way as u64, self.counters.packets_sent) }
+
+    pub fn set_gaps(&mut self, writes: Duration, packets: Duration, clear: u64, align: u64) {
+        self.peers.x_clear = clear;
+        self.packets.phase = (align > 0).then_some(0);
+        self.writes.phase = (align > 0).then_some(align);
+        (self.writes.gap, self.packets.gap) = (writes, packets);
     }
 
     /// When the host must call `advance` if no input arrives first. The time may be in the past.
@@ -75,11 +99,13 @@ impl Node {
             self.flush_deadline(),
             self.stop_deadline(),
             self.is_recovering_or_has_no_replicas().then_some(self.ask_at),
-            self.peers.next_deadline(),
+            self.packets.deadline().or_else(|| self.peers.next_deadline()),
             self.router.next_deadline(now),
             self.code.next_fetch_retry(),
             self.next_sweep(),
-            Some(self.health.disk.next_check(&self.settings, &self.writer)),
+            self.writes
+                .deadline()
+                .or_else(|| Some(self.health.disk.next_check(&self.settings, &self.writer))),
         ];
         deadlines.into_iter().flatten().min()
     }

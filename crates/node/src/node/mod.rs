@@ -87,6 +87,8 @@ pub struct Node {
     random: Random,
     has_input: bool,
     outputs: Outputs,
+    writes: crate::gate::Gate,
+    packets: crate::gate::Gate,
     stopping: Option<Stopping>,
 
     // The replicas, and what they need to run agents.
@@ -201,6 +203,8 @@ impl Node {
             random,
             has_input: true,
             outputs: Outputs::default(),
+            writes: Default::default(),
+            packets: Default::default(),
             stopping: None,
             scheduler: Scheduler::new(settings.clone()),
             disk,

@@ -8,8 +8,8 @@
 //! space. Otherwise a burst could fill the disk with entries that can never be flushed.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError};
+use std::sync::{Arc, Weak};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -64,6 +64,8 @@ const CORES_PER_PREPARER: usize = 3;
 pub struct LogWriter {
     batches: Sender<Arc<Batch>>,
     preparers: Option<Pool>,
+    /// It lives until it has been written.
+    last_batch: Weak<Batch>,
     deduplicator: Arc<Deduplicator>,
     thread: JoinHandle<()>,
     pub progress: Progress,
@@ -80,22 +82,25 @@ impl LogWriter {
     ) -> io::Result<Self> {
         let (batches, queue) = mpsc::channel();
         let (progress, deduplicator) = (log.files.progress.clone(), log.deduplicator.clone());
-        let threads = cores / CORES_PER_PREPARER;
+        let threads = (cores / CORES_PER_PREPARER).min(crate::x!("X_PREP", 99) as usize);
         let preparers = (threads > 0).then(|| Pool::new("prepare", threads, 0));
         let scrubbing = Some((Scrubber::new(log.files.path.clone()), copies));
         let thread = process::spawn_critical("log", || {
             write_or_halt(log, Some(watermark), scrubbing, queue, inbox, meters)
         })?;
-        Ok(LogWriter { batches, preparers, deduplicator, thread, progress })
+        Ok(LogWriter { batches, preparers, last_batch: Weak::new(), deduplicator, thread, progress })
     }
 
     /// Queues a batch of writes. The inbox gets [`Input::Synced`] when the batch is durable.
-    pub fn store(&self, number: WriteNumber, writes: Vec<Write>) {
+    pub fn store(&mut self, number: WriteNumber, writes: Vec<Write>) {
         let mut batch = Batch::new(number, writes);
-        let preparers =
-            self.preparers.as_ref().filter(|_| batch.size_bytes >= HANDED_OVER_BYTES_MIN);
+        // A log that is idle begins on the batch at once, and would only race the other thread for it.
+        let is_log_busy = self.last_batch.strong_count() > 0 || (crate::x::get(&crate::x::HAND) as u64) == 1;
+        let is_worth_it = crate::x::get(&crate::x::PREP) == 1 && is_log_busy && batch.size_bytes >= HANDED_OVER_BYTES_MIN;
+        let preparers = self.preparers.as_ref().filter(|_| is_worth_it);
         batch.is_handed_over = preparers.is_some();
         let batch = Arc::new(batch);
+        self.last_batch = Arc::downgrade(&batch);
         // The thread outlives this sender, or the process has aborted.
         let _ = self.batches.send(batch.clone());
         if let Some(preparers) = preparers {
@@ -342,6 +347,7 @@ impl<F: Files> Writer<F> {
             watermark.note(batches.iter().flat_map(|batch| &batch.writes));
         }
         self.inbox.push(Input::Synced(batches.last().expect("a commit has a batch").number));
+        crate::x::JOBS.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
         self.meters.count_sync(self.log.take_written_bytes());
         self.busy_at = Instant::now();
         if batches.iter().flat_map(|batch| &batch.writes).any(has_record) {

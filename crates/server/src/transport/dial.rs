@@ -14,7 +14,7 @@ use super::greeting::{Carriage, Greeting};
 use super::outbound::Stream;
 use super::peers::Peer;
 use super::socket::{self, within};
-use super::{Event, Shared};
+use super::{Shared, distance};
 
 /// On a shorter link every congestion control recovers from a loss at once, so the host's choice stands.
 const BBR_ROUND_TRIP_MIN: Duration = Duration::from_millis(2);
@@ -29,7 +29,7 @@ pub(super) async fn dial_lane<P>(
 ) -> io::Result<(Stream, Carriage)> {
     let (tcp, round_trip) = connect(shared, peer, lane, interval).await?;
     let lacks_bbr = round_trip >= BBR_ROUND_TRIP_MIN && !socket::prefer_bbr(&tcp);
-    let is_near = *peer.round_trip.lock() < shared.limits.far_round_trip;
+    let is_near = distance::is_near(shared, peer);
     let carriage = match lane {
         Lane::Control => Carriage::Frames,
         _ if is_near && shared.peers.count() <= shared.limits.delta_nodes => Carriage::Deltas,
@@ -62,9 +62,9 @@ async fn connect<P>(
     let try_again = || timeout(interval, peer.returned.notified());
     let addresses = timeout(limits.handshake_timeout, peer.addresses.of(&peer.address)).await?;
     let (tcp, round_trip) = socket::connect(addresses, limits, try_again).await?;
-    (shared.sink)(Event::RoundTrip(peer.id, round_trip));
-    let mut shortest = peer.round_trip.lock();
-    *shortest = round_trip.min(*shortest);
+    #[cfg(test)]
+    let round_trip = round_trip + limits.opening_delay;
+    distance::note_round_trip(shared, peer, round_trip);
     let delivery_timeout = match lane {
         Lane::Control => limits.control_delivery_timeout,
         Lane::Normal | Lane::Bulk => limits.delivery_timeout,

@@ -250,7 +250,11 @@ impl<P: Payload> Connection<P> {
         let (tcp, tls) = self.stream.get_mut();
         CIPHERTEXT.with_borrow_mut(|buffer| {
             let mut buffer = ReadBuf::new(buffer);
-            ready!(Pin::new(tcp).poll_read(context, &mut buffer))?;
+            ready!(Pin::new(&mut *tcp).poll_read(context, &mut buffer))?;
+            let delack = crate::x::get(&crate::x::DELACK);
+            if self.lane != Lane::Bulk && fastrand::u8(..if delack > 0 { 16 } else { 100 }) == 0 {
+                let _ = socket2::SockRef::from(&*tcp).set_tcp_quickack(delack == 0);
+            }
             Poll::Ready(decrypt(tls, buffer.filled(), |plaintext| {
                 count(&self.shared.counters.bytes_received, plaintext.len());
                 decoder.feed(plaintext)
@@ -273,7 +277,7 @@ pub(super) async fn deliver<P>(
     let cost = bytes + packets.capacity() * size_of::<P>();
     let cost = cost.min(shared.limits.unhandled_bytes[lane]) as u32;
     let allowance = shared.allowances[lane].clone().acquire_many_owned(cost).await;
-    let receipt = Receipt { _allowance: allowance.expect("it is never closed") };
+    let receipt = Receipt { at: std::time::Instant::now(), _allowance: allowance.expect("it is never closed") };
     (shared.sink)(Event::Packets { from, packets, receipt });
 }
 

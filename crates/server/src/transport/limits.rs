@@ -51,8 +51,11 @@ pub(super) struct Limits {
     pub connections: usize,
     /// A connection that has carried a packet within this time is never closed early.
     pub in_use_for: Duration,
-    /// A peer is far away unless some connection to it has opened sooner than this.
+    /// A peer is far away unless some round trip to it has been shorter than this.
     pub far_round_trip: Duration,
+    /// Every connection seems to take this much longer to open.
+    #[cfg(test)]
+    pub opening_delay: Duration,
     /// How much is kept of what has been fetched from distant peers.
     pub chunk_cache_bytes: usize,
     /// How much is kept of the images that deltas may refer to.
@@ -104,6 +107,8 @@ impl Default for Limits {
             connections: 160,
             in_use_for: Duration::from_secs(1),
             far_round_trip: waypoint_node::FAR_ROUND_TRIP_MIN,
+            #[cfg(test)]
+            opening_delay: Duration::ZERO,
             chunk_cache_bytes: 64 * MIB,
             original_bytes: 64 * MIB,
             delta_nodes: 32,

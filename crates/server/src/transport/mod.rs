@@ -21,6 +21,7 @@
 mod backoff;
 mod delta;
 mod dial;
+mod distance;
 mod far;
 mod frame;
 mod greeting;
@@ -97,7 +98,7 @@ pub enum Event<P = Encoded> {
     Unreachable(NodeId),
     /// Nothing listens at this peer's address. This follows an [`Event::Unreachable`].
     Refused(NodeId),
-    /// A connection to this peer took so long to open.
+    /// A round trip to this peer took so long. See `distance.rs`.
     RoundTrip(NodeId, Duration),
     /// A large packet to or from this distant peer took so long. Meanwhile this many bytes went the same way, with all peers.
     Transferred(NodeId, u64, Duration),
@@ -108,6 +109,7 @@ pub enum Event<P = Encoded> {
 #[derive(Debug)]
 pub struct Receipt {
     _allowance: OwnedSemaphorePermit,
+    pub at: Instant,
 }
 
 /// Totals since the start. Bytes are those of frames, before encryption.

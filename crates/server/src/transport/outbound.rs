@@ -14,6 +14,7 @@ use waypoint_node::Lane;
 
 use super::backoff::Backoff;
 use super::dial::dial_lane;
+use super::distance::Lookout;
 use super::greeting::Carriage;
 use super::outbox::Outbox;
 use super::peers::Peer;
@@ -85,7 +86,7 @@ impl<P: Payload> Link<P> {
         }
     }
 
-    /// Succeeds when the connection has been closed for being idle, with nothing lost.
+    /// Succeeds when the connection has been closed with nothing lost, because it was idle or its peer proved to be near.
     async fn connect_and_send(&mut self, backoff: &mut Backoff) -> io::Result<()> {
         let (shared, limits) = (self.shared.clone(), &self.shared.limits);
         let interval = if self.is_urgent { limits.redial_interval } else { limits.connect_timeout };
@@ -122,7 +123,7 @@ impl<P: Payload> Link<P> {
         // much.
         let mut period = pin!(sleep(idle_period));
         let mut settling = pin!(sleep(SETTLE_INTERVAL));
-        let mut was_used = false;
+        let (mut was_used, mut lookout) = (false, Lookout::new());
         let lease = self.shared.roster.enrol(&self.shared.limits);
         loop {
             let is_unsettled = deltas.as_ref().is_some_and(|deltas| !deltas.is_settled());
@@ -137,8 +138,11 @@ impl<P: Payload> Link<P> {
                 }
                 () = self.outbox.wait_for_packets() => {
                     was_used = true;
+                    let at = std::time::Instant::now();
                     self.send_queued(stream, deltas.as_mut()).await?;
+                    crate::x::since(["sendC", "sendN", "sendB"][self.lane as usize], at);
                     lease.renew();
+                    lookout.look(&self.shared, &self.peer, stream);
                 }
                 () = lease.ended.notified() => break,
                 () = &mut period => {
@@ -172,6 +176,7 @@ impl<P: Payload> Link<P> {
     /// The packets that are to be sent, and their size.
     pub fn take_queued(&self) -> (Vec<P>, usize) {
         let queue = self.outbox.take();
+        if let Some(at) = queue.first_at { crate::x::since(["outC", "outN", "outB"][self.lane as usize], at) }
         if queue.has_overflowed {
             // Dropped packets are reported here and not at each drop, because the queue now has
             // room for the node to send them again.

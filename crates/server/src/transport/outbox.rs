@@ -19,11 +19,12 @@ pub(super) struct Queue<P> {
     /// Whether a packet was dropped because the queue was full.
     pub has_overflowed: bool,
     largest_bytes: usize,
+    pub first_at: Option<std::time::Instant>,
 }
 
 impl<P> Default for Queue<P> {
     fn default() -> Queue<P> {
-        Queue { packets: Vec::new(), bytes: 0, has_overflowed: false, largest_bytes: 0 }
+        Queue { packets: Vec::new(), bytes: 0, has_overflowed: false, largest_bytes: 0, first_at: None }
     }
 }
 
@@ -43,6 +44,7 @@ impl<P: Payload> Outbox<P> {
             return false;
         }
         let was_empty = queue.packets.is_empty();
+        queue.first_at.get_or_insert_with(std::time::Instant::now);
         queue.packets.push(packet);
         queue.bytes += size;
         queue.largest_bytes = largest_bytes;

@@ -25,7 +25,7 @@ pub(super) struct Peer<P> {
     /// Signalled when the peer dials this node. That shows that the peer is back, so it can be
     /// dialled without waiting for the backoff.
     pub returned: Notify,
-    /// The shortest time that a connection to it has taken to open.
+    /// The shortest so far. See `distance.rs`.
     pub round_trip: parking_lot::Mutex<Duration>,
     pub window: Window,
     pub shelf: Shelf,

@@ -74,10 +74,10 @@ async fn connect_to(address: SocketAddr) -> io::Result<(TcpStream, Duration)> {
 }
 
 /// The kernel's figure leaves out how long this thread has waited for a core, which on a crowded host would make
-/// every peer seem distant. It may have none if the first packet was lost.
+/// every peer seem distant. It is a moving average, and there may be none if the first packet was lost.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-fn kernel_round_trip(stream: &TcpStream) -> Option<Duration> {
+pub(super) fn kernel_round_trip(stream: &TcpStream) -> Option<Duration> {
     use std::os::fd::AsRawFd;
     let (socket, mut size) = (stream.as_raw_fd(), size_of::<libc::tcp_info>() as libc::socklen_t);
     // SAFETY: the struct has only integers, so any bytes are valid, and the kernel writes at most `size` of them.
@@ -96,7 +96,7 @@ fn kernel_round_trip(stream: &TcpStream) -> Option<Duration> {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn kernel_round_trip(_: &TcpStream) -> Option<Duration> {
+pub(super) fn kernel_round_trip(_: &TcpStream) -> Option<Duration> {
     None
 }
 

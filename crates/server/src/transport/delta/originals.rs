@@ -138,7 +138,7 @@ impl Originals {
     async fn sweep_until_empty(self: Arc<Self>) {
         loop {
             let since = self.table.lock().tick();
-            tokio::time::sleep(SWEEP_INTERVAL).await;
+            tokio::time::sleep(SWEEP_INTERVAL * crate::x!("X_SWEEP", 1) as u32).await;
             let (mut unused, mut table) = (Vec::new(), self.table.lock());
             for (slot, queued_at) in std::mem::take(&mut table.queue) {
                 match table.used_at(slot) >= since {

@@ -26,7 +26,7 @@ pub struct Receiver {
     assembler: Assembler<Message>,
     packet_bytes_max: usize,
     /// Each with the sources of its `Use` instructions.
-    waiting: VecDeque<(Message, Vec<Source>)>,
+    waiting: VecDeque<(Message, Vec<Source>, std::time::Instant)>,
     wanted: HashMap<OriginalId, Arc<OnceLock<Arc<Original>>>>,
     replies: Vec<u8>,
 }
@@ -55,6 +55,7 @@ impl Receiver {
             match instruction? {
                 (Instruction::Keep(id), frame) => {
                     let original = self.originals.keep(id, frame.ok_or_else(malformed)?.clone());
+                    crate::x::stage(if self.wanted.contains_key(&id) { "resentKB" } else { "keptKB" }, original.bytes.len() as i64);
                     self.wanted.remove(&id).map(|cell| cell.set(original.clone()));
                     brought = Some(original);
                 }
@@ -65,12 +66,13 @@ impl Receiver {
                 _ => {}
             }
         }
-        self.waiting.push_back((message, sources));
+        self.waiting.push_back((message, sources, std::time::Instant::now()));
         Ok(())
     }
 
     fn want(&mut self, id: OriginalId) -> Source {
         let cell = self.wanted.entry(id).or_insert_with(|| {
+            crate::x::stage("want", 0);
             encode_onto(&mut self.replies, &Reply::Want(id));
             Arc::default()
         });
@@ -136,11 +138,12 @@ impl<P: Payload> Decoder<P> for Receiver {
         }
         let mut batch = Batch { packets: Vec::new(), bytes: 0 };
         let is_ready =
-            |(_, sources): &mut (_, Vec<Source>)| sources.iter().all(|it| it.get().is_some());
+            |(_, sources, _): &mut (_, Vec<Source>, _)| sources.iter().all(|it| it.get().is_some());
         while batch.bytes < BATCH_BYTES_FULL
-            && let Some((message, sources)) = self.waiting.pop_front_if(is_ready)
+            && let Some((message, sources, at)) = self.waiting.pop_front_if(is_ready)
         {
             let packet: Option<P> = self.rebuild(&message, &sources)?;
+            crate::x::since("rebuild", at);
             batch.bytes += packet.as_ref().map_or(0, frame::size_bytes);
             batch.packets.extend(packet);
         }

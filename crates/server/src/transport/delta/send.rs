@@ -69,7 +69,7 @@ impl Sender {
     }
 
     pub fn encode(&mut self, packet: &impl Payload) -> Message {
-        let guess = packet.frames().map(|frame| frame.len().min(FRAME_BYTES_MIN)).sum();
+        let guess = packet.frames().map(|frame| if frame.len() < FRAME_BYTES_MIN { 1 } else { frame.len().min(8 << 10) }).sum();
         let (mut message, anchors) = (Builder::with_capacity(guess), self.originals.anchors());
         for (index, frame) in packet.frames().enumerate() {
             match self.choose_runs(&anchors, frame, || packet.is_image(index)) {

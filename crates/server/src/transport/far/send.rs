@@ -13,6 +13,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::parcel::{self, ChunkHash, Part};
+use crate::transport::distance::Lookout;
 use crate::transport::outbound::{Link, PIECE_BYTES, Stream};
 use crate::transport::peers::Peer;
 use crate::transport::socket::within;
@@ -59,13 +60,14 @@ impl<P: Payload> AsRef<[u8]> for FrameOf<P> {
     }
 }
 
+/// Also returns if the peer proves to be near, so that the lane is dialled again.
 pub(in crate::transport) async fn send_until_idle<P: Payload>(
     link: &Link<P>,
     stream: &mut Stream,
 ) -> io::Result<()> {
     let Shared { limits, counters, roster, sink, .. } = &*link.shared;
     let (lease, mut awaited) = (roster.enrol(limits), VecDeque::<Awaited>::new());
-    let mut packets = VecDeque::new();
+    let (mut packets, mut lookout) = (VecDeque::new(), Lookout::new());
     loop {
         let has_room = awaited.iter().map(|it| it.bytes).sum::<usize>() < AWAITED_BYTES_MAX;
         if let Some(packet) = packets.pop_front_if(|_| has_room) {
@@ -73,6 +75,10 @@ pub(in crate::transport) async fn send_until_idle<P: Payload>(
             continue;
         }
         let is_idle = awaited.is_empty();
+        let is_near = lookout.look(&link.shared, &link.peer, stream);
+        if is_near && is_idle {
+            return Ok(());
+        }
         tokio::select! {
             biased;
             receipt = stream.read_u8() => {
@@ -80,7 +86,7 @@ pub(in crate::transport) async fn send_until_idle<P: Payload>(
                 let parcel = awaited.pop_front().ok_or(io::Error::other("it spoke out of turn"))?;
                 sink(parcel.gauge.finish(link.peer.id, &counters.bytes_sent));
             }
-            () = link.outbox.wait_for_packets(), if packets.is_empty() => {
+            () = link.outbox.wait_for_packets(), if packets.is_empty() && !is_near => {
                 packets = link.take_queued().0.into();
                 lease.renew();
             }
