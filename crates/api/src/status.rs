@@ -130,7 +130,7 @@ pub struct Usage {
     /// What its data directory takes now.
     #[serde(default)]
     pub disk_in_use_bytes: u64,
-    /// Written to its log.
+    /// Written to its log and its store.
     pub disk_bytes: u64,
     pub syncs: u64,
     /// Sent to other nodes.

@@ -1,67 +1,90 @@
-//! Loads, reads and changes rows as a node of a night with large tables would, and checks what it reads.
+//! Loads, reads and changes rows as one node of a night with large tables would, and checks what it reads.
 //!
-//! `cargo bench -p waypoint-engine -- ROWS [thrifty]`. It writes under `TMPDIR`.
+//! `cargo bench -p waypoint-engine -- [GROUPS [FLUSHES]] [uniform] [points] [thrifty] [trimmed]`. It writes under `TMPDIR`.
+//! Each run makes the same visits, so its bytes differ only if the page cache does.
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
-use std::time::Instant;
+use std::io::Write;
+use std::ops::ControlFlow::Continue;
 
 use fastrand::Rng;
 use waypoint_engine::{Batch, Engine, Options, Snapshot, Space};
+use waypoint_place::{Found, Stretch};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-/// Groups and files have their full size, and fewer rows make fewer groups.
-const GROUP_ROWS: u64 = 133_400;
-/// Of each group, during the load.
-const FLUSH_ROWS: u64 = 1000;
-const ROWS_PER_SLEEPER: u64 = 50;
+const TABLE: &str = "\x01\x05stock";
+/// Groups have their full size, and the first has a fifth of all the ranges and 15% of the visits.
+const GROUP_RANGES: usize = 685;
+const HUB_PERCENT: u8 = 15;
+/// Each group loads its ranges in so many flushes.
+const LOAD_FLUSHES: usize = 60;
+const GROUP_SLEEPERS: usize = 800;
 const SLEEPER_BYTES: usize = 4400;
-const GETS: u64 = 100_000;
-const VISITS: u64 = 20_000;
-const SCAN_ROWS: u64 = 200;
-/// Half an hour's flushes. In the second between them, there is a visit for so many stored rows.
-const NIGHT_FLUSHES: u64 = 1800;
-const ROWS_PER_VISIT: u64 = 2500;
-const REPORTS: u64 = 2;
-const REPLICAS: u64 = 3;
-const CHANGED_ROWS: u64 = 10;
-/// With fewer rows, the cache is smaller in proportion, so there are as many misses.
-const FULL_ROWS: u64 = 100_000_000;
-const FULL_CACHE_BYTES: u64 = 512 << 20;
+/// For each group on average, between two flushes.
+const GROUP_VISITS: usize = 50;
+/// A group waits until it has so many changed rows.
+const FLUSHED_ROWS_MIN: usize = 400;
+const GROUP_CACHE_BYTES: u64 = 900 << 10;
+const REPORTS: usize = 2;
+const REPLICAS: usize = 3;
+const CHANGED_ROWS: usize = 10;
 
-fn space(group: u64) -> Space {
-    Space { group: group as u32, generation: 0 }
+/// How often each row has changed, by group and range.
+type Revisions = Vec<Vec<Vec<u32>>>;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Row {
+    group: usize,
+    range: usize,
+    number: usize,
 }
 
-/// What the keys of one scan begin with.
-fn prefix(row: u64) -> String {
-    format!("\x01\x05stockaisle-{:07}-", row / SCAN_ROWS)
+impl Row {
+    fn space(self) -> Space {
+        Space { group: self.group as u32, generation: 0 }
+    }
+
+    /// What the keys of one scan begin with.
+    fn prefix(self) -> String {
+        format!("{TABLE}aisle-{:07}/", self.range)
+    }
+
+    fn key(self) -> Vec<u8> {
+        format!("{TABLE}aisle-{:07}/{:03}", self.range, self.number).into_bytes()
+    }
+
+    /// About 110 bytes, of which half are random.
+    fn value(self, revisions: &Revisions) -> Vec<u8> {
+        let Row { group, range, number } = self;
+        let mut random = Rng::with_seed((group << 40 | range << 10 | number) as u64);
+        let (rev, mut lot) = (revisions[group][range][number], [0; 48]);
+        let (qty, price, day) =
+            (random.u32(..1000) + rev, random.u32(..100_000), random.u8(10..29));
+        let mut value = Vec::with_capacity(128);
+        let _ =
+            write!(value, r#"{{"qty":{qty},"rev":{rev},"price":{price},"date":"2026-01-{day}""#);
+        random.fill(&mut lot);
+        value.extend(br#","lot":""#.iter().copied().chain(lot.map(|it| b'#' + it % 91)));
+        value.extend(br#""}"#);
+        value
+    }
 }
 
-fn key(row: u64) -> Vec<u8> {
-    format!("{}{:03}", prefix(row), row % SCAN_ROWS).into_bytes()
-}
-
-/// About 110 bytes, of which half are random.
-fn value(group: u64, row: u64) -> Vec<u8> {
-    let mut random = Rng::with_seed(group << 40 | row);
-    let lot = String::from_iter((0..48).map(|_| random.alphanumeric()));
-    let (quantity, price) = (random.u16(..1000), random.u16(..));
-    format!(r#"{{"qty":{quantity},"rev":0,"price":{price},"date":"2026-01-01","lot":"{lot}"}}"#)
-        .into_bytes()
+fn has(word: &str) -> bool {
+    std::env::args().any(|it| it == word)
 }
 
 /// About Zipf 1.0.
-fn skewed(random: &mut Rng, count: u64) -> u64 {
-    (count as f64).powf(random.f64()) as u64 - 1
+fn skewed(random: &mut Rng, count: usize) -> usize {
+    ((count + 1) as f64).powf(random.f64()) as usize - 1
 }
 
 /// About Zipf 0.8.
-fn less_skewed(random: &mut Rng, count: u64) -> u64 {
+fn less_skewed(random: &mut Rng, count: usize) -> usize {
     let root = 1.0 + random.f64() * (((count + 1) as f64).powf(0.2) - 1.0);
-    (root.powi(5) as u64).min(count) - 1
+    (root.powi(5) as usize).min(count) - 1
 }
 
 /// The number after this label in one of the kernel's files on this process.
@@ -70,152 +93,148 @@ fn own(file: &str, label: &str) -> f64 {
     text.split_whitespace().skip_while(|word| *word != label).nth(1).unwrap().parse().unwrap()
 }
 
-fn write(what: &str, engine: &Engine, flushes: impl Iterator<Item = Vec<(u64, u64)>>) {
-    let (mut flush_seconds, mut all_seconds, mut rows, mut bytes) = (0.0, 0.0, 0.0, 0);
-    let written = own("io", "wchar:");
-    for flush in flushes {
-        let made = Vec::from_iter(flush.iter().map(|&(at, row)| (at, key(row), value(at, row))));
-        let (began, mut batch) = (Instant::now(), Batch::default());
-        for (group, key, value) in &made {
-            batch.set(space(*group), key, Some(value));
-            bytes += key.len() + value.len();
-        }
-        engine.flush(&mut batch).unwrap();
-        flush_seconds += began.elapsed().as_secs_f64();
-        while engine.compact().unwrap() {}
-        all_seconds += began.elapsed().as_secs_f64();
-        rows += flush.len() as f64;
+/// For reads, flushes and compactions: microseconds of CPU, requests to read, bytes read, those that came from the disk,
+/// and bytes written.
+#[derive(Default)]
+struct Accounts([[f64; 5]; 3]);
+
+impl Accounts {
+    fn charge(&mut self, which: usize, work: impl FnOnce()) {
+        let io = || ["syscr:", "rchar:", "read_bytes:", "wchar:"].map(|label| own("io", label));
+        let cpu = || rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+        let (io_before, cpu_before) = (io(), cpu());
+        work();
+        let (time, [micros, others @ ..]) = (cpu() - cpu_before, &mut self.0[which]);
+        *micros += time.tv_sec as f64 * 1e6 + time.tv_nsec as f64 / 1e3;
+        others.iter_mut().zip(io()).zip(io_before).for_each(|((sum, now), old)| *sum += now - old);
     }
-    println!(
-        "{what}: {:.0} rows/s flushed, {:.0} with compaction, {:.2} bytes written a byte, {} MB stored",
-        rows / flush_seconds,
-        rows / all_seconds,
-        (own("io", "wchar:") - written) / bytes as f64,
-        engine.snapshot().disk_bytes() / 1_000_000,
-    );
-}
 
-fn scan(snapshot: &Snapshot, space: Space, row: u64, first: &[u8]) {
-    let (mut count, mut copied) = (0, Vec::with_capacity(2 * SCAN_ROWS as usize * first.len()));
-    let mut visit = |key: &[u8], value: &[u8]| {
-        copied.extend_from_slice(value);
-        copied.extend_from_slice(key);
-        count += 1;
-        ControlFlow::Continue(())
-    };
-    snapshot.scan(space, prefix(row).as_bytes(), b"", &mut visit).unwrap();
-    assert!(count == SCAN_ROWS && copied.starts_with(first));
-}
-
-/// Adds what the work takes: microseconds of CPU, requests to read, bytes read and bytes written.
-fn charge(account: &mut [f64; 4], work: impl FnOnce()) {
-    let used = || {
-        let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-        let micros = cpu.tv_sec as f64 * 1e6 + cpu.tv_nsec as f64 / 1e3;
-        [micros, own("io", "syscr:"), own("io", "rchar:"), own("io", "wchar:")]
-    };
-    let before = used();
-    work();
-    account.iter_mut().zip(used()).zip(before).for_each(|((sum, now), then)| *sum += now - then);
-}
-
-/// Each visit changes a few rows of a range. If the node leads its group, it scans the range first.
-fn night(
-    engine: &Engine,
-    is_thrifty: bool,
-    visits_per_flush: u64,
-    mut pick: impl FnMut() -> (u64, u64),
-) {
-    let [mut scanning, mut flushing, mut compacting] = [[0.0; 4]; 3];
-    let mut stored_bytes = 0;
-    for _ in 0..NIGHT_FLUSHES / REPORTS {
-        let visits = Vec::from_iter((0..visits_per_flush).map(|_| pick()));
-        let led = visits.iter().filter(|(at, _)| at % REPLICAS == 1);
-        let led = Vec::from_iter(led.map(|&(at, row)| (space(at), row, value(at, row))));
-        charge(&mut scanning, || {
-            let snapshot = engine.snapshot();
-            led.iter().for_each(|(space, row, first)| scan(&snapshot, *space, *row, first));
-        });
-        let changed = BTreeSet::from_iter(visits.into_iter().flat_map(|(at, row)| {
-            let first = row + fastrand::u64(..SCAN_ROWS - CHANGED_ROWS);
-            (first..first + CHANGED_ROWS).map(move |row| (at, row))
-        }));
-        let made = Vec::from_iter(changed.iter().map(|&(at, row)| (at, key(row), value(at, row))));
-        charge(&mut flushing, || {
+    fn write(&mut self, engine: &Engine, revisions: &Revisions, rows: impl Iterator<Item = Row>) {
+        let made = Vec::from_iter(rows.map(|it| (it.space(), it.key(), it.value(revisions))));
+        self.charge(1, || {
             let mut batch = Batch::default();
-            made.iter().for_each(|(at, key, value)| batch.set(space(*at), key, Some(value)));
+            made.iter().for_each(|(space, key, value)| batch.set(*space, key, Some(value)));
             engine.flush(&mut batch).unwrap();
         });
-        charge(&mut compacting, || {
-            while engine.compact().unwrap() || is_thrifty && engine.trim().unwrap() {}
-        });
-        stored_bytes += engine.snapshot().disk_bytes() / (NIGHT_FLUSHES / REPORTS);
+        let trims = has("trimmed");
+        self.charge(2, || while engine.compact().unwrap() || trims && engine.trim().unwrap() {});
     }
-    let visits = (NIGHT_FLUSHES / REPORTS * visits_per_flush / REPLICAS) as f64;
-    let parts = [("scan", scanning), ("flush", flushing), ("compact", compacting)];
-    print!("a visit, over {REPLICAS} replicas:");
-    for (name, account) in parts {
-        let [micros, reads, read, written] = account.map(|it| it / visits);
-        print!(" {name} {micros:.1} µs, {reads:.1} reads, {read:.0} B in, {written:.0} B out;");
+
+    fn report(self, unit: &str, count: usize, stored_bytes: u64) {
+        print!("{unit}:");
+        for (name, account) in ["read", "flush", "compact"].into_iter().zip(self.0) {
+            let [micros, requests, read, fetched, written] = account.map(|it| it / count as f64);
+            print!(" {name} {micros:.1} µs, {requests:.2} requests, {read:.0} B in");
+            print!(" ({fetched:.0} from the disk), {written:.0} B out;");
+        }
+        println!(" {} MB stored", stored_bytes / 1_000_000);
     }
-    println!(" {} MB stored on average", stored_bytes / 1_000_000);
 }
 
-fn read(what: &str, engine: &Engine, mut pick: impl FnMut() -> (u64, u64)) {
-    let snapshot = engine.snapshot();
-    let picks = (0..GETS).map(|_| pick());
-    let picks = Vec::from_iter(picks.map(|(at, row)| (space(at), row, key(row), value(at, row))));
-    let began = Instant::now();
-    for (space, _, key, value) in &picks {
-        assert_eq!(snapshot.get(*space, key).unwrap().as_ref(), Some(value));
+/// Gathers a range as a step does.
+fn scan(snapshot: &Snapshot, space: Space, prefix: &[u8], rows: &mut Stretch) {
+    rows.clear();
+    let mut visit = |found: Found<'_>| {
+        match found {
+            Found::One(key, value) => rows.push(key, value),
+            Found::Many(stretch, entries) => rows.push_all(stretch, entries),
+        }
+        Continue(())
+    };
+    snapshot.scan_stretches(space, prefix, b"", TABLE.len(), &mut visit).unwrap();
+}
+
+/// Reads each of these rows, with the rest of its range unless the visits are to points.
+fn read(accounts: &mut Accounts, engine: &Engine, revisions: &Revisions, rows: &[Row]) {
+    let made = rows.iter().map(|it| (it, it.prefix(), it.key(), it.value(revisions)));
+    let (made, snapshot, is_point) = (Vec::from_iter(made), engine.snapshot(), has("points"));
+    let mut found = Stretch::default();
+    accounts.charge(0, || {
+        for (row, prefix, key, value) in &made {
+            if is_point {
+                assert_eq!(snapshot.get(row.space(), key).unwrap().as_ref(), Some(value));
+                continue;
+            }
+            scan(&snapshot, row.space(), prefix.as_bytes(), &mut found);
+            assert_eq!(found.len(), revisions[row.group][row.range].len());
+            let _ = Found::Many(&found, row.number..row.number + 1).try_for_each(|_, it| {
+                assert_eq!(it, value);
+                Continue::<()>(())
+            });
+        }
+    });
+}
+
+fn load(engine: &Engine, revisions: &Revisions, random: &mut Rng) {
+    let mut accounts = Accounts::default();
+    for flush in 0..LOAD_FLUSHES {
+        let rows = revisions.iter().enumerate().flat_map(|(group, ranges)| {
+            let [start, end] = [flush, flush + 1].map(|it| it * ranges.len() / LOAD_FLUSHES);
+            (start..end).flat_map(move |range| {
+                (0..ranges[range].len()).map(move |number| Row { group, range, number })
+            })
+        });
+        accounts.write(engine, revisions, rows);
     }
-    let (get_micros, began) = (began.elapsed().as_secs_f64() * 1e6 / GETS as f64, Instant::now());
-    for (space, row, _, first) in &picks[..VISITS as usize] {
-        scan(&snapshot, *space, *row, first);
+    let rows: usize = revisions.iter().flatten().map(Vec::len).sum();
+    accounts.report("100 rows loaded", rows / 100, engine.snapshot().disk_bytes());
+    for group in 0..revisions.len() as u32 {
+        let (mut batch, mut image) = (Batch::default(), [0; SLEEPER_BYTES]);
+        for number in 0..GROUP_SLEEPERS {
+            random.fill(&mut image);
+            let key = format!("\x21{number:08}");
+            batch.set(Space { group, generation: 0 }, key.as_bytes(), Some(&image));
+        }
+        engine.flush(&mut batch).unwrap();
+        while engine.compact().unwrap() {}
     }
-    let row_micros = began.elapsed().as_secs_f64() * 1e6 / (VISITS * SCAN_ROWS) as f64;
-    println!("{what}: {get_micros:.2} µs a get, {row_micros:.3} µs a scanned row");
+}
+
+/// Each visit changes a few rows of a range. If the node leads its group, it reads first.
+fn night(engine: &Engine, revisions: &mut Revisions, random: &mut Rng, flushes: usize) {
+    let (mut accounts, mut stored_bytes) = (Accounts::default(), 0);
+    let (groups, is_uniform, is_point) = (revisions.len(), has("uniform"), has("points"));
+    let mut waiting = vec![Vec::new(); groups];
+    for _ in 0..flushes {
+        let visits = Vec::from_iter((0..GROUP_VISITS * groups).map(|_| {
+            let is_hub = random.u8(..100) < HUB_PERCENT;
+            let group = if is_hub { 0 } else { 1 + less_skewed(random, groups - 1) };
+            let count = revisions[group].len();
+            // The busy ranges are spread over the table.
+            let rank = if is_uniform { random.usize(..count) } else { skewed(random, count) };
+            let range = rank * 2_654_435_761 % count;
+            let number = random.usize(1..=revisions[group][range].len() - CHANGED_ROWS);
+            Row { group, range, number }
+        }));
+        let led = Vec::from_iter(visits.iter().copied().filter(|it| it.group % REPLICAS == 0));
+        read(&mut accounts, engine, revisions, &led);
+        for row in visits {
+            let others = (row.number + 1..row.number + CHANGED_ROWS - 1).chain([0]);
+            let numbers = others.filter(move |_| !is_point).chain([row.number]);
+            waiting[row.group].extend(numbers.map(|number| Row { number, ..row }));
+        }
+        let due = waiting.iter_mut().filter(|rows| rows.len() >= FLUSHED_ROWS_MIN);
+        let changed = BTreeSet::from_iter(due.flat_map(std::mem::take));
+        changed.iter().for_each(|it| revisions[it.group][it.range][it.number] += 1);
+        accounts.write(engine, revisions, changed.into_iter());
+        stored_bytes += engine.snapshot().disk_bytes() / flushes as u64;
+    }
+    let visits = flushes * GROUP_VISITS * groups / REPLICAS;
+    accounts.report(&format!("a visit, at {REPLICAS} replicas"), visits, stored_bytes);
 }
 
 fn main() {
-    let (rows, all) =
-        (GROUP_ROWS, std::env::args().find_map(|it| it.parse().ok()).unwrap_or(4_000_000));
-    let (folder, mut random) = (tempfile::tempdir().unwrap(), Rng::new());
-    let (groups, cache_bytes) = (u64::div_ceil(all, rows), FULL_CACHE_BYTES * all / FULL_ROWS);
-    let options = Options { cache_bytes, ..<_>::default() };
+    let mut numbers = std::env::args().filter_map(|it| it.parse().ok());
+    let [groups, flushes] = [45, 600].map(|usual| numbers.next().unwrap_or(usual));
+    let (folder, mut random) = (tempfile::tempdir().unwrap(), Rng::with_seed(1));
+    let options = Options { cache_bytes: GROUP_CACHE_BYTES * groups as u64, ..<_>::default() };
     let engine = Engine::open(folder.path(), options).unwrap();
-    let is_thrifty = std::env::args().any(|it| it == "thrifty");
-    engine.set_thrifty(is_thrifty);
-    let step = FLUSH_ROWS;
-    let load = |first: u64| {
-        let of = move |group| (first..rows.min(first + step)).map(move |row| (group, row));
-        (0..groups).flat_map(of).collect()
-    };
-    write("load", &engine, (0..rows).step_by(step as usize).map(load));
-
-    for group in 0..groups {
-        let (mut batch, mut image) = (Batch::default(), [0; SLEEPER_BYTES]);
-        for number in 0..rows / ROWS_PER_SLEEPER {
-            random.fill(&mut image);
-            batch.set(space(group), format!("\x21{number:08}").as_bytes(), Some(&image));
-        }
-        engine.flush(&mut batch).unwrap();
-        while engine.compact().unwrap() {}
-    }
-
-    // The busy ranges are spread over the table.
-    let ranges = rows / SCAN_ROWS;
-    let visit =
-        |it: &mut Rng| (less_skewed(it, groups), skewed(it, ranges) * 7919 % ranges * SCAN_ROWS);
-    for _ in 0..REPORTS {
-        night(&engine, is_thrifty, rows * groups / ROWS_PER_VISIT, || visit(&mut random));
-    }
-
-    drop(engine);
-    let began = Instant::now();
-    let engine = Engine::open(folder.path(), options).unwrap();
-    println!("open: {:.1} ms", began.elapsed().as_secs_f64() * 1e3);
-    read("skewed", &engine, || visit(&mut random));
-    read("uniform", &engine, || (random.u64(..groups), random.u64(..ranges) * SCAN_ROWS));
+    engine.set_thrifty(has("thrifty"));
+    let mut revisions = Revisions::from_iter((0..groups).map(|group| {
+        let ranges = if group == 0 { GROUP_RANGES * groups / 4 } else { GROUP_RANGES };
+        Vec::from_iter((0..ranges).map(|_| vec![0; (50.0 * 10f64.powf(random.f64())) as usize]))
+    }));
+    load(&engine, &revisions, &mut random);
+    (0..REPORTS).for_each(|_| night(&engine, &mut revisions, &mut random, flushes / REPORTS));
     println!("peak memory: {:.0} MB", own("status", "VmHWM:") / 1e3);
 }

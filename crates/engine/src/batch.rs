@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::keys::{HEAD_BYTES, Space, join_tail, kind_of, tail_of};
+use crate::keys::{HEAD_BYTES, SECTION_BYTES, Space, join_tail, kind_of, tail_of};
 
 /// A smaller value is packed beside its key, which saves an allocation. A larger one is not copied twice.
 const PACKED_BYTES_MAX: usize = 1024;
@@ -85,25 +85,85 @@ impl Batch {
         self.sections.keys().map(|(_, space)| *space)
     }
 
-    pub(crate) fn sorted(&mut self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
-        let (chunks, large) = (&self.chunks, &self.large);
-        let packed = move |change: &Change| &chunks[change.chunk as usize][change.at as usize..];
-        let key = move |change: &Change| &packed(change)[..change.key_bytes.into()];
-        self.sections.values_mut().flat_map(move |Changes { changes, earlier }| {
+    /// Leaves each section with the last change of each key, in order.
+    pub(crate) fn sort(&mut self) {
+        let chunks = &self.chunks;
+        for Changes { changes, earlier } in self.sections.values_mut() {
             changes.splice(..0, earlier.drain(..));
+            if changes.is_sorted_by(|a, b| a.key(chunks) < b.key(chunks)) {
+                continue;
+            }
             // The sort is stable, and quick on the sorted runs that replicas add.
-            changes.sort_by(|a, b| key(a).cmp(key(b)));
-            let latest = changes.chunk_by(move |a, b| key(a) == key(b)).filter_map(<[_]>::last);
-            latest.map(move |change| {
-                let rest = &packed(change)[change.key_bytes.into()..];
-                let value = match change.value {
-                    Value::Deleted => None,
-                    Value::Packed(bytes) => Some(&rest[..bytes.into()]),
-                    Value::Large(position) => Some(&large[position as usize][..]),
-                };
-                (key(change), value)
-            })
+            changes.sort_by(|a, b| a.key(chunks).cmp(b.key(chunks)));
+            changes.dedup_by(|later, kept| {
+                let is_same = later.key(chunks) == kept.key(chunks);
+                if is_same {
+                    std::mem::swap(later, kept);
+                }
+                is_same
+            });
+        }
+    }
+
+    /// In order. The batch must have been sorted.
+    pub(crate) fn sections(&self) -> impl Iterator<Item = Section<'_>> {
+        self.sections.iter().map(|((kind, space), Changes { changes, .. })| Section {
+            prefix: space.section(*kind),
+            batch: self,
+            changes,
         })
+    }
+}
+
+impl Change {
+    /// It begins with the key.
+    #[inline]
+    fn packed<'a>(&self, chunks: &'a [Vec<u8>]) -> &'a [u8] {
+        &chunks[self.chunk as usize][self.at as usize..]
+    }
+
+    #[inline]
+    fn key<'a>(&self, chunks: &'a [Vec<u8>]) -> &'a [u8] {
+        &self.packed(chunks)[..self.key_bytes.into()]
+    }
+}
+
+/// The sorted changes of one kind in one space.
+pub(crate) struct Section<'a> {
+    pub prefix: [u8; SECTION_BYTES],
+    batch: &'a Batch,
+    changes: &'a [Change],
+}
+
+impl<'a> Section<'a> {
+    pub fn len(&self) -> usize {
+        self.changes.len()
+    }
+
+    #[inline]
+    pub fn entry(&self, at: usize) -> (&'a [u8], Option<&'a [u8]>) {
+        let change = &self.changes[at];
+        let (key, rest) = change.packed(&self.batch.chunks).split_at(change.key_bytes.into());
+        let value = match change.value {
+            Value::Deleted => None,
+            Value::Packed(bytes) => Some(&rest[..bytes.into()]),
+            Value::Large(position) => Some(&self.batch.large[position as usize][..]),
+        };
+        (key, value)
+    }
+
+    pub fn entries(self) -> impl Iterator<Item = (&'a [u8], Option<&'a [u8]>)> {
+        (0..self.len()).map(move |at| self.entry(at))
+    }
+
+    /// The first position from this one on whose key fails the test, which all later ones must too. It is usually near.
+    pub fn skip_while(&self, from: usize, test: impl Fn(&[u8]) -> bool) -> usize {
+        let passes = |change: &Change| test(change.key(&self.batch.chunks));
+        let (rest, mut count) = (&self.changes[from..], 1);
+        while rest.get(count - 1).is_some_and(passes) {
+            count *= 2;
+        }
+        from + count / 2 + rest[count / 2..count.min(rest.len())].partition_point(passes)
     }
 }
 

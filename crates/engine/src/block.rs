@@ -5,64 +5,70 @@
 //! decoded   where each entry begins, and where the last one ends | whole keys | values
 //! ```
 //!
-//! Like is stored with like, because that compresses better. In memory every key is whole, so that a reader
-//! decodes nothing. A reader's time goes on misses of the processor's cache, so a decoded block is one allocation.
+//! Like is stored with like, because that compresses better. A block of data is read as it is stored (`walk.rs`). An index
+//! is searched again and again, so it is decoded. A reader's time goes on misses of the processor's cache, so that makes
+//! one allocation.
 
-use std::cell::RefCell;
+use std::ops::ControlFlow::Continue;
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-/// Where the keys begin, where the lengths do, how many entries there are, and the size of their whole keys.
-type Footer = [[u8; 4]; 4];
+use crate::Error;
+use crate::walk::{Walk, garbled};
 
-/// Where an entry's key begins, and where its value does. The latter may have [`DELETION`] added.
-type Start = [[u8; 4]; 2];
-const DELETION: usize = 1 << 31;
-const CACHE_LINE_BYTES: usize = 64;
-
-thread_local! {
-    static DECODED: RefCell<Vec<u8>> = RefCell::default();
+/// Each is stored in four bytes.
+pub struct Footer {
+    pub keys_at: usize,
+    pub lengths_at: usize,
+    pub count: usize,
+    /// Of the whole keys.
+    pub key_bytes: usize,
 }
 
-/// A copy is cheap.
-#[derive(Clone)]
-pub struct Block {
+impl Footer {
+    pub fn of(stored: &[u8]) -> Option<Footer> {
+        let numbers: [[u8; 4]; 4] = stored.last_chunk::<16>()?.as_chunks().0.try_into().ok()?;
+        let [keys_at, lengths_at, count, key_bytes] = numbers.map(number);
+        Some(Footer { keys_at, lengths_at, count, key_bytes })
+    }
+}
+
+/// Where an entry's key begins, and where its value does.
+type Start = [[u8; 4]; 2];
+const CACHE_LINE_BYTES: usize = 64;
+
+/// A root or an index block, decoded. A copy is cheap.
+#[derive(Clone, Default)]
+pub struct Index {
     bytes: Arc<[u8]>,
     count: u32,
     values_at: u32,
 }
 
-impl Block {
-    pub fn decode(stored: &[u8]) -> Option<Block> {
-        let (body, footer) = stored.split_last_chunk::<{ size_of::<Footer>() }>()?;
-        let footer: Footer = footer.as_chunks().0.try_into().ok()?;
-        let [keys_at, lengths_at, count, key_bytes] = footer.map(number);
-        let (mut tails, mut lengths) = (body.get(keys_at..lengths_at)?, body.get(lengths_at..)?);
+impl Index {
+    pub fn decode(stored: &[u8]) -> Result<Index, Error> {
+        let Footer { keys_at, count, key_bytes, .. } = Footer::of(stored).ok_or_else(garbled)?;
+        let values = stored.get(..keys_at).ok_or_else(garbled)?;
         let starts_bytes = (count + 1) * size_of::<Start>();
         let values_at = starts_bytes + key_bytes;
-        DECODED.with_borrow_mut(|buffer| {
-            let decoded = room_in(buffer, values_at + keys_at);
-            let (mut last_key, mut key, mut value) = (starts_bytes, starts_bytes, values_at);
-            for at in 0..count {
-                let (shared, tail_bytes) = (take_length(&mut tails)?, take_length(&mut tails)?);
-                let (tail, length) = (tails.split_off(..tail_bytes)?, take_length(&mut lengths)?);
-                set_start(decoded, at, [key, value + DELETION * usize::from(length == 0)]);
-                let (done, rest) = decoded.split_at_mut(key);
-                rest.get_mut(..shared)?.copy_from_slice(done[last_key..].get(..shared)?);
-                rest[shared..].get_mut(..tail_bytes)?.copy_from_slice(tail);
-                (last_key, key) = (key, key + shared + tail_bytes);
-                value += length.saturating_sub(1);
-            }
-            set_start(decoded, count, [key, value]);
-            decoded[values_at..].copy_from_slice(&body[..keys_at]);
-            ([key, value] == [values_at, decoded.len()]).then(|| Block {
-                bytes: Arc::from(&*decoded),
-                count: count as u32,
-                values_at: values_at as u32,
-            })
-        })
+        let (mut decoded, mut walk) = (Vec::with_capacity(values_at + keys_at), Walk::default());
+        decoded.resize(starts_bytes, 0);
+        let (mut at, mut value_at) = (0, values_at);
+        walk.begin(stored)?;
+        let _ = walk.visit_before(stored, None, |key, value| {
+            set_start(&mut decoded, at, value_at);
+            decoded.extend_from_slice(key);
+            (at, value_at) = (at + 1, value_at + value.map_or(0, <[u8]>::len));
+            Ok(Continue(()))
+        })?;
+        set_start(&mut decoded, count, value_at);
+        if [decoded.len(), value_at] != [values_at, values_at + keys_at] {
+            return Err(garbled());
+        }
+        decoded.extend_from_slice(values);
+        Ok(Index { bytes: decoded.into(), count: count as u32, values_at: values_at as u32 })
     }
 
     pub fn len(&self) -> usize {
@@ -70,7 +76,7 @@ impl Block {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        size_of::<Block>() + self.bytes.len()
+        size_of::<Index>() + self.bytes.len()
     }
 
     /// Has the processor fetch all the keys at once. A search would wait for one after another.
@@ -92,16 +98,19 @@ impl Block {
         &self.bytes[start..end]
     }
 
-    /// `None` if the entry deletes its key.
     #[inline]
-    pub fn value(&self, at: usize) -> Option<&[u8]> {
+    pub fn value(&self, at: usize) -> &[u8] {
         let [_, start, _, end] = self.starts(at);
-        (start < DELETION).then(|| &self.bytes[start..end % DELETION])
+        &self.bytes[start..end]
     }
 
     /// How many entries have a lesser key.
     pub fn count_before(&self, key: &[u8]) -> usize {
-        let Range { mut start, mut end } = 0..self.len();
+        self.search(key, 0..self.len())
+    }
+
+    /// The same, if that is known to be within these bounds. It may equal either.
+    pub fn search(&self, key: &[u8], Range { mut start, mut end }: Range<usize>) -> usize {
         while start < end {
             let middle = start.midpoint(end);
             if self.key(middle) < key { start = middle + 1 } else { end = middle }
@@ -153,7 +162,7 @@ impl BlockBuilder {
     pub fn finish(&mut self) -> Vec<u8> {
         let BlockBuilder { values, tails, lengths, count, key_bytes, .. } = self;
         let footer = [values.len(), values.len() + tails.len(), *count, *key_bytes];
-        let footer: Footer = footer.map(|it| (it as u32).to_le_bytes());
+        let footer = footer.map(|it| (it as u32).to_le_bytes());
         let stored = [values, tails, lengths, footer.as_flattened()].concat();
         [values, tails, lengths].into_iter().for_each(Vec::clear);
         (*count, *key_bytes) = (0, 0);
@@ -166,9 +175,10 @@ fn number(bytes: [u8; 4]) -> usize {
     u32::from_le_bytes(bytes) as usize
 }
 
+/// The entry's key is the next to be added.
 #[inline]
-fn set_start(decoded: &mut [u8], at: usize, [key, value]: [usize; 2]) {
-    let start: Start = [(key as u32).to_le_bytes(), (value as u32).to_le_bytes()];
+fn set_start(decoded: &mut [u8], at: usize, value_at: usize) {
+    let start: Start = [decoded.len(), value_at].map(|it| (it as u32).to_le_bytes());
     decoded.as_chunks_mut().0[2 * at..2 * at + 2].copy_from_slice(&start);
 }
 
@@ -187,11 +197,7 @@ fn put_length(bytes: &mut Vec<u8>, length: usize) {
 }
 
 #[inline]
-fn take_length(bytes: &mut &[u8]) -> Option<usize> {
-    if *bytes.first()? < 0x80 { Some((*bytes.split_off_first()?).into()) } else { take(bytes) }
-}
-
-fn shared_bytes(one: &[u8], other: &[u8]) -> usize {
+pub fn shared_bytes(one: &[u8], other: &[u8]) -> usize {
     let words = one.as_chunks::<8>().0.iter().zip(other.as_chunks::<8>().0);
     let whole = 8 * words.take_while(|(a, b)| a == b).count();
     whole + one[whole..].iter().zip(&other[whole..]).take_while(|(a, b)| a == b).count()

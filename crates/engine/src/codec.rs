@@ -9,7 +9,7 @@ const ZSTD_LEVEL: i32 = 1;
 /// A block stays plain unless compression saves this share of it.
 const SAVING_DIVISOR: usize = 8;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Codec {
     Lz4,
     /// Rows take about a quarter less room, and several times as long to compress and to read.

@@ -1,13 +1,15 @@
-//! Reading a range of one run, with no work for each entry.
+//! Reading a range of one run.
 
-use std::ops::ControlFlow::{self, Break, Continue};
+use std::borrow::Cow;
+use std::ops::ControlFlow;
 use std::ops::Range;
 
-use crate::block::Block;
-use crate::file::{Handle, Window};
+use crate::block::Index;
+use crate::file::{Data, Handle, Window};
 use crate::keys::prefix_of_range;
 use crate::reading::{Purpose, SEARCH_COST};
 use crate::shards::Run;
+use crate::walk::Walk;
 use crate::{Error, filter};
 
 /// A scan may stop at any moment, so it begins with a short read, and doubles that each time.
@@ -25,17 +27,41 @@ pub struct Cursor<'a> {
     purpose: Purpose,
     window: Window,
     index_number: usize,
-    index: Block,
+    index: Cow<'a, Index>,
     in_index: usize,
     contents: Contents,
-    /// The entries of the present block that are left.
-    entries: Range<usize>,
+    /// Whether the present block ends before the span does.
+    is_within: bool,
+    walk: Walk,
 }
 
 enum Contents {
-    Block(Block),
+    Block(Data),
     /// It is read only if it is visited.
     Lone(Handle),
+}
+
+/// A block that has no deletion, as its index lists it.
+pub struct WholeBlock<'a> {
+    pub handle: Handle,
+    pub filter: &'a [u8],
+    pub last_key: &'a [u8],
+    /// Of its keys and values.
+    pub bytes: u64,
+    /// This is an estimate.
+    pub entries: u64,
+}
+
+impl<'a> WholeBlock<'a> {
+    /// It is not the first in the index.
+    fn listed_in(run: &Run, index: &'a Index, at: usize) -> Result<WholeBlock<'a>, Error> {
+        let (handle, filter) = Handle::listed_in(index, at)?;
+        let bytes = handle.total_bytes - Handle::listed_in(index, at - 1)?.0.total_bytes;
+        let entry_bytes = (run.extent.bytes / run.extent.entries).max(1);
+        let (least, most) = filter::key_count(filter).into_inner();
+        let entries = ((bytes + entry_bytes / 2) / entry_bytes).clamp(least, most);
+        Ok(WholeBlock { handle, filter, last_key: index.key(at), bytes, entries })
+    }
 }
 
 impl<'a> Cursor<'a> {
@@ -47,7 +73,8 @@ impl<'a> Cursor<'a> {
         purpose: Purpose,
     ) -> Result<Option<Cursor<'a>>, Error> {
         for Range { start, end: span_end } in run.extent.spans(from, to) {
-            let Some((index_number, index, in_index)) = run.file.locate(start, purpose.recurs())?
+            let Some((index_number, index, in_index)) =
+                run.file.locate(start, &run.indexes, purpose.recurs())?
             else {
                 break;
             };
@@ -69,13 +96,14 @@ impl<'a> Cursor<'a> {
                 index,
                 in_index,
                 contents: Contents::Lone(Handle::default()),
-                entries: 0..0,
+                is_within: false,
+                walk: Walk::default(),
             };
             cursor.enter_block(true)?;
-            if let Contents::Block(block) = &cursor.contents {
-                cursor.entries.start = block.count_before(start);
+            if let Contents::Block(data) = &cursor.contents {
+                cursor.walk.skip_to(cursor.window.bytes_of(data), start)?;
             }
-            if !cursor.entries.is_empty() {
+            if cursor.has_entry() {
                 return Ok(Some(cursor));
             }
         }
@@ -84,56 +112,85 @@ impl<'a> Cursor<'a> {
 
     #[inline(always)]
     pub fn key(&self) -> &[u8] {
-        match &self.contents {
-            Contents::Block(block) => block.key(self.entries.start),
-            Contents::Lone(_) => self.index.key(self.in_index),
-        }
+        self.walk.key()
     }
 
-    /// Visits its entry, and those that follow in the same block and come before `limit`. Gives how many that were.
+    /// Visits its entry, which comes before `limit`, and those in the same block that do too. It must then settle.
     /// A value is `None` if the entry deletes its key.
     #[inline]
     pub fn visit_before(
-        &self,
+        &mut self,
         limit: Option<&[u8]>,
         visit: &mut impl FnMut(&[u8], Option<&[u8]>) -> Flow,
-    ) -> Result<ControlFlow<(), usize>, Error> {
-        let block = match &self.contents {
-            Contents::Block(block) => block,
+    ) -> Flow {
+        match &self.contents {
+            Contents::Block(data) => {
+                let bound = match limit {
+                    _ if self.is_within => limit,
+                    Some(limit) if limit < self.span_end => Some(limit),
+                    _ => Some(self.span_end),
+                };
+                self.walk.visit_before(self.window.bytes_of(data), bound, visit)
+            }
             Contents::Lone(handle) => {
-                let value = self.run.file.read_lone(handle)?;
-                return Ok(visit(self.key(), Some(&value))?.map_continue(|()| 1));
-            }
-        };
-        for (count, at) in self.entries.clone().enumerate() {
-            let key = block.key(at);
-            if count > 0 && limit.is_some_and(|limit| key >= limit) {
-                return Ok(Continue(count));
-            }
-            if visit(key, block.value(at))?.is_break() {
-                return Ok(Break(()));
+                self.walk.stop();
+                visit(self.key(), Some(&self.run.file.read_lone(handle)?))
             }
         }
-        Ok(Continue(self.entries.len()))
     }
 
-    /// Returns whether there is another entry.
+    pub fn has_ended_block(&self) -> bool {
+        self.walk.is_done()
+    }
+
+    /// The block after the present one, if it is known to lie within the range and before `limit`, and to delete nothing.
+    pub fn next_whole_block(&self, limit: Option<&[u8]>) -> Result<Option<WholeBlock<'_>>, Error> {
+        let (at, end) =
+            (self.in_index + 1, limit.map_or(self.span_end, |it| it.min(self.span_end)));
+        let is_whole =
+            self.run.extent.deletions == 0 && at < self.index.len() && self.index.key(at) < end;
+        is_whole.then(|| WholeBlock::listed_in(self.run, &self.index, at)).transpose()
+    }
+
+    /// Gives that block with its stored bytes. The cursor must have ended its own, and will go on after that one.
+    pub fn pass_block(&mut self) -> Result<(WholeBlock<'_>, &[u8]), Error> {
+        self.in_index += 1;
+        self.plan_read(&Handle::listed_in(&self.index, self.in_index)?.0)?;
+        let block = WholeBlock::listed_in(self.run, &self.index, self.in_index)?;
+        let stored = self.run.file.read_stored(&block.handle, &mut self.window)?;
+        Ok((block, stored))
+    }
+
+    /// Passes over its entry, and returns whether there is another.
+    pub fn skip(&mut self) -> Result<bool, Error> {
+        match &self.contents {
+            Contents::Block(data) => _ = self.walk.step(self.window.bytes_of(data))?,
+            Contents::Lone(_) => self.walk.stop(),
+        }
+        self.settle()
+    }
+
+    /// Goes on to another block if it must, and returns whether there is another entry.
     #[inline]
-    pub fn advance_by(&mut self, count: usize) -> Result<bool, Error> {
-        self.entries.start += count;
-        if self.entries.is_empty() { self.next_block() } else { Ok(true) }
+    pub fn settle(&mut self) -> Result<bool, Error> {
+        if self.has_entry() { Ok(true) } else { self.next_block() }
+    }
+
+    #[inline]
+    fn has_entry(&self) -> bool {
+        !self.walk.is_done() && (self.is_within || self.key() < self.span_end)
     }
 
     fn next_block(&mut self) -> Result<bool, Error> {
-        if self.index.key(self.in_index) < self.span_end && self.advance_in_index()? {
+        if self.is_within && self.advance_in_index()? {
             self.enter_block(false)?;
         }
-        if self.entries.is_empty()
+        if !self.has_entry()
             && let Some(next) = Cursor::open(self.run, self.span_end, self.to, self.purpose)?
         {
             *self = next;
         }
-        Ok(!self.entries.is_empty())
+        Ok(self.has_entry())
     }
 
     /// Returns whether the file has another block.
@@ -153,39 +210,43 @@ impl<'a> Cursor<'a> {
 
     fn enter_block(&mut self, is_first: bool) -> Result<(), Error> {
         let (handle, _) = Handle::listed_in(&self.index, self.in_index)?;
-        let is_within = self.index.key(self.in_index) < self.span_end;
+        self.is_within = self.index.key(self.in_index) < self.span_end;
         if handle.is_lone {
-            (self.contents, self.entries) = (Contents::Lone(handle), 0..is_within.into());
+            self.contents = Contents::Lone(handle);
+            self.walk.stand_at(self.index.key(self.in_index));
             return Ok(());
         }
         // Ranges that are smaller than a block share the work of decompressing it.
-        let is_shared = is_first && !is_within && handle.codec.is_some();
+        let is_shared = is_first && !self.is_within && handle.codec.is_some() && crate::knob!("X_SHARED", 1) == 1;
         let caches = self.purpose == Purpose::Blocks || self.purpose == Purpose::Range && is_shared;
-        let cached = caches.then(|| self.run.file.cached(&handle)).flatten();
-        let block = cached.map_or_else(|| self.read(&handle, caches), Ok)?;
+        self.plan_read(&handle)?;
+        let data = self.run.file.read(&handle, &mut self.window, caches)?;
         if self.purpose.recurs() {
             let search_cost = if is_first { SEARCH_COST } else { 0 };
             self.run.read_cost.add(search_cost + std::mem::take(&mut self.window.cost));
         }
-        self.entries = 0..if is_within { block.len() } else { block.count_before(self.span_end) };
-        self.contents = Contents::Block(block);
+        self.walk.begin(self.window.bytes_of(&data))?;
+        self.contents = Contents::Block(data);
         Ok(())
     }
 
-    fn read(&mut self, handle: &Handle, caches: bool) -> Result<Block, Error> {
+    fn plan_read(&mut self, handle: &Handle) -> Result<(), Error> {
         if !self.window.has(handle) {
             self.window.wanted_end = self.end_of_read(handle.offset)?;
         }
-        self.run.file.read(handle, &mut self.window, caches)
+        Ok(())
     }
 
     fn end_of_read(&self, start: u64) -> Result<u64, Error> {
+        if !self.is_within {
+            return Ok(start);
+        }
         let is_whole = self.purpose == Purpose::Compaction;
         let ahead = if is_whole { READ_BYTES.end } else { 2 * self.window.len() };
         let ahead = ahead.clamp(READ_BYTES.start, READ_BYTES.end);
         let needed_end = match self.index.count_before(self.span_end) {
             last if last < self.index.len() => Handle::listed_in(&self.index, last)?.0.end(),
-            _ if is_whole => match self.run.file.locate(self.span_end, false)? {
+            _ if is_whole => match self.run.file.locate(self.span_end, &self.run.indexes, false)? {
                 Some((_, index, last)) => Handle::listed_in(&index, last)?.0.end(),
                 None => u64::MAX,
             },

@@ -1,6 +1,6 @@
 //! Opening the store, and the two ways in which it changes: flushes and compactions.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::ops::ControlFlow::{Break, Continue};
 use std::path::{Path, PathBuf};
@@ -9,12 +9,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 
+use crate::batch::Section;
 use crate::codec::Codec;
 use crate::file::{Blocking, Folder};
 use crate::keys::{SECTION_BYTES, Space, end_of_prefix, kind_of};
 use crate::merge::merge;
 use crate::policy::{self, Merge, Target};
 use crate::reading::Purpose;
+use crate::rewrite::rewrite;
 use crate::shards::{Key, Run, Shard, Shards};
 use crate::snapshot::Snapshot;
 use crate::writer::Writer;
@@ -25,8 +27,6 @@ const FILES: &str = "tables";
 const HOLE_BYTES_MIN: u64 = 128 << 10;
 /// A flush begins a new file for the next kind once it has this share of one, so that each is deleted in its own time.
 const FLUSHED_KIND_DIVISOR: u64 = 32;
-/// A section of this share of a file ends its shard, since its neighbour may have other readers, or none.
-const SECTION_DIVISOR: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -86,20 +86,21 @@ impl Engine {
         let next_id = unlisted.last().map_or(0, |last| last + 1);
         let folder = Folder::new(path.join(FILES), options.cache_bytes, options.blocking, next_id);
         let mut shards = manifest::read(path, options.owner, &folder)?;
-        shards.spaces = Snapshot::new(shards.clone()).spaces()?.into_iter().collect();
+        shards.spaces =
+            Snapshot::new(shards.clone(), &folder.cache).spaces()?.into_iter().collect();
         // A killed process may have renamed the manifest, and a power cut would bring back the one before.
         fs::File::open(path)?.sync_all()?;
         shards.runs().for_each(|run| _ = unlisted.remove(&run.file.id()));
         unlisted.into_iter().try_for_each(|id| fs::remove_file(folder.path_of(id)))?;
         Ok(Engine {
             path: path.to_owned(),
-            folder,
             file_bytes: options.file_bytes,
             owner: options.owner,
             is_thrifty: false.into(),
             is_crowded: false.into(),
             committing: Mutex::default(),
-            newest: Mutex::new(Snapshot::new(shards)),
+            newest: Mutex::new(Snapshot::new(shards, &folder.cache)),
+            folder,
             compactions: Mutex::default(),
             forgotten: Mutex::default(),
         })
@@ -128,7 +129,8 @@ impl Engine {
         let mut starts = starts.iter().peekable();
         let mut writer = Writer::new(&self.folder, None, self.file_bytes);
         let (spaces, mut kind) = (Vec::from_iter(batch.spaces()), 0);
-        for (key, value) in batch.sorted() {
+        batch.sort();
+        for (key, value) in batch.sections().flat_map(Section::entries) {
             if std::mem::replace(&mut kind, kind_of(key)) != kind {
                 writer.end_run();
                 if writer.bytes_in_file() >= self.file_bytes / FLUSHED_KIND_DIVISOR {
@@ -144,16 +146,17 @@ impl Engine {
         if runs.is_empty() && holes.is_empty() {
             return Ok(());
         }
-        self.commit(|shards| {
-            for prefix in holes {
-                shards.clear(&prefix, end_of_prefix(prefix.clone()).as_deref())?;
-            }
-            for run in runs {
-                shards.push(&Run { version: shards.version, ..run })?;
+        self.folder.sync()?;
+        crate::x::flushed(batch); // X
+        let change = |shards: &mut Shards| {
+            shards.version += 1;
+            for prefix in &holes {
+                shards.clear(prefix, end_of_prefix(prefix.clone()).as_deref())?;
             }
             shards.spaces.extend(spaces);
-            Ok(())
-        })
+            runs.iter().try_for_each(|run| shards.push(run))
+        };
+        self.commit(change, |version| self.folder.cache.note_flush(version, &holes, batch))
     }
 
     /// Adds deletions to the batch for the small ranges that it clears, and gives the prefixes of the others.
@@ -209,11 +212,18 @@ impl Engine {
         self.carry_out(compactions, &merges)
     }
 
-    /// Rewrites one shard if the runs above the bases are more than a ninth of them. Returns whether it did.
+    /// Rewrites one shard if the runs above the bases are more than a ninth of them, or else if it is thrifty and a base is
+    /// loosely compressed. Returns whether it did.
     pub fn trim(&self) -> Result<bool, Error> {
         let compactions = self.compactions.lock();
         let is_free = |shard: &Shard| !compactions.busy.contains(&shard.from);
-        let merge = policy::dirtiest(&self.snapshot().shards, is_free, self.file_bytes);
+        let shards = self.snapshot().shards;
+        let mut merge = policy::dirtiest(&shards, is_free, self.file_bytes);
+        if crate::knob!("X_HOT", 0) == 0 && merge.is_none() && self.is_thrifty.load(Ordering::Relaxed) {
+            merge = policy::loosest(&shards, is_free, self.file_bytes)?;
+        }
+        drop(shards);
+        merge.iter().for_each(|it| crate::x::note("trims", 255, 0, it.bytes(), 0, 0.0)); // X
         self.carry_out(compactions, merge.as_slice())
     }
 
@@ -249,8 +259,27 @@ impl Engine {
         merged.map(|()| true)
     }
 
+    /// The merges are in the order of their shards.
     fn merge_all(&self, merges: &[Merge]) -> Result<(), Error> {
-        let target = merges[0].target(self.file_bytes);
+        let mut by_file = BTreeMap::<_, Vec<&Merge>>::new();
+        for merge in merges {
+            let target = merge.target(self.file_bytes);
+            let owner = (target == Target::OwnFiles).then_some(&merge.shard.from);
+            by_file.entry((target, owner)).or_default().push(merge);
+        }
+        let mut merged = Vec::new();
+        for ((target, _), merges) in by_file {
+            merged.extend(merges.iter().copied().zip(self.write_merged(target, &merges)?));
+        }
+        self.folder.sync()?;
+        let change = |shards: &mut Shards| {
+            merged.iter_mut().try_for_each(|(it, runs)| shards.replace(&it.shard, it.first, runs))
+        };
+        self.commit(change, drop)
+    }
+
+    /// Gives the runs of each merge.
+    fn write_merged(&self, target: Target, merges: &[&Merge]) -> Result<Vec<Vec<Run>>, Error> {
         let is_base = merges[0].first == 0 && target == Target::OwnFiles;
         let bytes = merges[0].bytes().max(self.file_bytes);
         let share =
@@ -262,60 +291,48 @@ impl Engine {
             true => Some(Codec::Zstd),
             false => (target == Target::OwnFiles).then_some(Codec::Lz4),
         };
+        let base = &merges[0].shard.runs[0];
+        let is_hot = base.read_cost.get() * crate::knob!("X_HOT", 0) > base.extent.bytes;
+        let codec = if is_base && is_hot { Some(Codec::Lz4) } else { codec };
+        let codec = match (target, crate::knob!("X_LASTING", 0)) {
+            (Target::Lasting { is_read: false }, 1) => None,
+            (Target::Lasting { is_read: false }, 2) | (Target::Lasting { .. }, 3) => Some(Codec::Lz4),
+            (Target::OwnFiles, 4) if !is_base && !is_thrifty => None,
+            _ => codec,
+        };
         let mut writer = Writer::new(&self.folder, codec, share);
-        let mut ends = vec![0];
-        for each in merges {
-            self.write_merged(each, &mut writer)?;
+        let (forgotten, mut ends) = (self.forgotten.lock().clone(), vec![0]);
+        for merge in merges {
+            let (t, b) = (crate::x::cpu(), writer.bytes_in_file()); // X
+            rewrite(merge, &forgotten, self.file_bytes, &mut writer)?;
+            let b = writer.bytes_in_file().saturating_sub(b); // X
+            crate::x::merged(merge, codec, self.file_bytes, t, b); // X
             ends.push(writer.end_run());
         }
-        let mut runs = writer.finish()?;
+        let runs = writer.finish()?;
         if is_cold && self.is_crowded.load(Ordering::Relaxed) {
             runs.chunk_by(|a, b| a.file.id() == b.file.id()).for_each(|runs| runs[0].file.evict());
         }
-        self.commit(|shards| {
-            merges.iter().zip(ends.windows(2)).try_for_each(|(each, ends)| {
-                shards.replace(&each.shard, each.first, &mut runs[ends[0]..ends[1]])
-            })
-        })
+        Ok(ends.windows(2).map(|ends| runs[ends[0]..ends[1]].to_vec()).collect())
     }
 
-    fn write_merged(&self, each: &Merge, writer: &mut Writer) -> Result<(), Error> {
-        let (forgotten, is_base) = (self.forgotten.lock().clone(), each.first == 0);
-        let (mut from, mut space, mut section_bytes) = (Some(Vec::new()), None, 0);
-        while let Some(start) = from.take() {
-            let _ = merge(each.runs(), &start, None, Purpose::Compaction, |key, value| {
-                if space.replace(Space::of(key)) != space {
-                    if forgotten.contains(&Space::of(key)) {
-                        from = end_of_prefix(key[..SECTION_BYTES].to_vec());
-                        return Ok(Break(()));
-                    }
-                    if is_base
-                        && std::mem::take(&mut section_bytes) >= self.file_bytes / SECTION_DIVISOR
-                    {
-                        writer.end_file()?;
-                    }
-                }
-                if value.is_some() || !is_base {
-                    section_bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64;
-                    writer.add(key, value)?;
-                }
-                Ok(Continue(()))
-            })?;
-        }
-        Ok(())
-    }
-
-    fn commit(&self, change: impl FnOnce(&mut Shards) -> Result<(), Error>) -> Result<(), Error> {
+    /// `announce` is given the new version once that is durable, and before any snapshot has it.
+    fn commit(
+        &self,
+        change: impl FnOnce(&mut Shards) -> Result<(), Error>,
+        announce: impl FnOnce(u64),
+    ) -> Result<(), Error> {
         let committing = self.committing.lock();
         let old = self.snapshot();
         let mut shards = Shards::clone(&old.shards);
-        shards.version += 1;
         change(&mut shards)?;
         manifest::write(&self.path, self.owner, &shards)?;
         let listed = foldhash::HashSet::from_iter(shards.runs().map(|run| Arc::as_ptr(&run.file)));
         let dropped = old.shards.runs().filter(|run| !listed.contains(&Arc::as_ptr(&run.file)));
         dropped.for_each(|run| run.file.set_listed(false));
-        let new = Snapshot::new(shards);
+        crate::x::census(&shards); // X
+        announce(shards.version);
+        let new = Snapshot::new(shards, &self.folder.cache);
         *self.newest.lock() = new;
         // Dropping `old` may delete files, which nobody else need wait for.
         drop(committing);

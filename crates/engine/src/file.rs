@@ -4,7 +4,7 @@
 //! block is listed under its last key, by a [`Handle`] that has its checksum. The manifest has the root's handle, so
 //! a block from any other file or place is noticed. A very large value is a *lone* block: just its bytes.
 
-use std::cell::RefCell;
+use std::borrow::Cow;
 use std::fs;
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
@@ -13,28 +13,21 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
+use rustix::fs::{Advice, fadvise};
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
-use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::block::{Block, room_in, take};
+use crate::block::{Index, room_in, take};
 use crate::cache::Cache;
 use crate::codec::Codec;
+use crate::descriptors::{Descriptors, Own};
 use crate::disk::{patiently, read_uncached};
 use crate::reading::{DISK_COST, REQUEST_COST};
+use crate::walk::Walk;
 use crate::{Error, filter};
 
 const SCRUB_READ_BYTES: u64 = 1 << 20;
-/// It keeps this share of the files open that the process may have, within these bounds.
-const OPEN_FILES_DIVISOR: u64 = 8;
-const OPEN_FILES: Range<u64> = 384..8192;
-/// This share of the cache's memory is for the index blocks that files keep themselves.
-const KEPT_DIVISOR: u64 = 16;
-
-thread_local! {
-    static DECOMPRESSED: RefCell<Vec<u8>> = RefCell::default();
-}
 
 /// Runs a read that has to wait for the disk. The host may give the thread's core other work meanwhile.
 pub type Blocking = fn(&mut dyn FnMut());
@@ -42,10 +35,8 @@ pub type Blocking = fn(&mut dyn FnMut());
 /// The directory of the files, and what they share.
 pub struct Folder {
     pub path: PathBuf,
-    cache: Cache,
-    /// How much more [`File::kept`] may take, in all files together.
-    keepable_bytes: AtomicU64,
-    descriptors: quick_cache::sync::Cache<u64, Arc<fs::File>>,
+    pub cache: Arc<Cache>,
+    descriptors: Descriptors,
     blocking: Blocking,
     next_id: AtomicU64,
     pub written_bytes: AtomicU64,
@@ -53,15 +44,17 @@ pub struct Folder {
 
 pub struct File {
     id: u64,
+    descriptor: Own,
     root_handle: Handle,
-    root: Block,
+    root: Index,
     /// Index blocks that have been read, if the file is not compressed. Such files are young and small, and a read passes
     /// most of them only to ask their filters. To find the index in the shared cache would be most of that work.
-    kept: Box<[OnceLock<Block>]>,
+    kept: Box<[OnceLock<Index>]>,
     folder: Arc<Folder>,
     is_listed: AtomicBool,
     /// Of all the blocks that it has put in the cache.
     cached_bytes: AtomicU64,
+    has_lz4: OnceLock<bool>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -82,8 +75,8 @@ impl Handle {
     }
 
     /// An entry of the root or of an index block, and its filter.
-    pub fn listed_in(index: &Block, at: usize) -> Result<(Handle, &[u8]), Error> {
-        let mut rest = index.value(at).unwrap_or_default();
+    pub fn listed_in(index: &Index, at: usize) -> Result<(Handle, &[u8]), Error> {
+        let mut rest = index.value(at);
         let garbled = || Error::Damaged("an index is garbled".to_owned());
         Ok((take(&mut rest).ok_or_else(garbled)?, rest))
     }
@@ -94,6 +87,7 @@ impl Handle {
 pub struct Window {
     range: Range<u64>,
     bytes: Vec<u8>,
+    decompressed: Vec<u8>,
     /// How far the next read should go.
     pub wanted_end: u64,
     /// Of the reads so far.
@@ -102,7 +96,23 @@ pub struct Window {
     is_uncached: bool,
 }
 
+/// Where a block of data is, once it has been read through a [`Window`]. That holds until the window's next read.
+pub enum Data {
+    Read(Range<usize>),
+    Decompressed(usize),
+    Cached(Arc<[u8]>),
+}
+
 impl Window {
+    #[inline]
+    pub fn bytes_of<'a>(&'a self, data: &'a Data) -> &'a [u8] {
+        match data {
+            Data::Read(range) => &self.bytes[range.clone()],
+            Data::Decompressed(bytes) => &self.decompressed[..*bytes],
+            Data::Cached(block) => block,
+        }
+    }
+
     pub fn len(&self) -> u64 {
         self.range.end - self.range.start
     }
@@ -114,14 +124,10 @@ impl Window {
 
 impl Folder {
     pub fn new(path: PathBuf, cache_bytes: u64, blocking: Blocking, next_id: u64) -> Arc<Folder> {
-        let open_files = getrlimit(Resource::Nofile).current.unwrap_or(0) / OPEN_FILES_DIVISOR;
         Arc::new(Folder {
             path,
-            cache: Cache::new(cache_bytes - cache_bytes / KEPT_DIVISOR),
-            keepable_bytes: (cache_bytes / KEPT_DIVISOR).into(),
-            descriptors: quick_cache::sync::Cache::new(
-                open_files.clamp(OPEN_FILES.start, OPEN_FILES.end) as usize,
-            ),
+            cache: Cache::new(cache_bytes).into(),
+            descriptors: Descriptors::new(),
             blocking,
             next_id: next_id.into(),
             written_bytes: AtomicU64::default(),
@@ -136,72 +142,8 @@ impl Folder {
         self.path.join(id.to_string())
     }
 
-    fn descriptor(&self, id: u64) -> io::Result<Arc<fs::File>> {
-        if let Some(opened) = self.descriptors.get(&id) {
-            return Ok(opened);
-        }
-        let opened = Arc::new(patiently(|| fs::File::open(self.path_of(id)))?);
-        // Readers know better than the kernel how far to read ahead.
-        let _ = rustix::fs::fadvise(&*opened, 0, None, rustix::fs::Advice::Random);
-        self.descriptors.insert(id, opened.clone());
-        Ok(opened)
-    }
-
-    fn damaged(&self, id: u64, how: &str) -> Error {
-        Error::Damaged(format!("{} {how}", self.path_of(id).display()))
-    }
-
-    /// Gives its cost.
-    fn read_at(&self, id: u64, offset: u64, bytes: &mut [u8]) -> io::Result<u64> {
-        let (file, mut result) = (self.descriptor(id)?, Ok(REQUEST_COST));
-        match read_if_cached(&file, offset, bytes) {
-            None => file.read_exact_at(bytes, offset)?,
-            Some(done) if done == bytes.len() => {}
-            Some(done) => (self.blocking)(&mut || {
-                let read = file.read_exact_at(&mut bytes[done..], offset + done as u64);
-                result = read.map(|()| REQUEST_COST + DISK_COST);
-            }),
-        }
-        result
-    }
-
-    /// Checks a block, and gives where it is in the window.
-    fn fetch(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Range<usize>, Error> {
-        if !window.has(at) {
-            window.range = at.offset..window.wanted_end.max(at.end());
-            let bytes = window.len() as usize;
-            let room = room_in(&mut window.bytes, bytes);
-            let cost = match window.is_uncached {
-                true => read_uncached(&self.path_of(id), at.offset, room).map(|()| DISK_COST),
-                false => self.read_at(id, at.offset, room),
-            };
-            window.cost += cost.map_err(Error::of_reading)?;
-        }
-        let start = (at.offset - window.range.start) as usize;
-        let range = start..start + at.stored_bytes;
-        let is_sound = checksum(&window.bytes[range.clone()]) == at.checksum;
-        is_sound.then_some(range).ok_or_else(|| self.damaged(id, "has the wrong checksum"))
-    }
-
-    fn read_lone(&self, id: u64, at: &Handle) -> Result<Vec<u8>, Error> {
-        let mut window = Window::default();
-        self.fetch(id, at, &mut window)?;
-        let Some((codec, bytes)) = at.codec else { return Ok(window.bytes) };
-        let mut plain = vec![0; bytes];
-        let is_sound = codec.decompress(&window.bytes, &mut plain);
-        is_sound.then_some(plain).ok_or_else(|| self.damaged(id, "is garbled"))
-    }
-
-    fn read_block(&self, id: u64, at: &Handle, window: &mut Window) -> Result<Block, Error> {
-        let range = self.fetch(id, at, window)?;
-        let block = match at.codec {
-            None => Block::decode(&window.bytes[range]),
-            Some((codec, bytes)) => DECOMPRESSED.with_borrow_mut(|buffer| {
-                let plain = room_in(buffer, bytes);
-                codec.decompress(&window.bytes[range], plain).then(|| Block::decode(plain))?
-            }),
-        };
-        block.ok_or_else(|| self.damaged(id, "is garbled"))
+    pub fn sync(&self) -> io::Result<()> {
+        patiently(|| fs::File::open(&self.path))?.sync_all()
     }
 }
 
@@ -219,16 +161,22 @@ pub fn checksum(stored: &[u8]) -> [u8; 8] {
 
 impl File {
     pub fn open(folder: &Arc<Folder>, id: u64, root_handle: Handle) -> Result<Arc<File>, Error> {
-        let root = folder.read_block(id, &root_handle, &mut Window::default())?;
-        Ok(Arc::new(File {
+        let mut file = File {
             id,
+            descriptor: Own::new(),
             root_handle,
-            kept: (0..root.len()).map(|_| OnceLock::new()).collect(),
-            root,
+            root: Index::default(),
+            kept: Box::default(),
             folder: folder.clone(),
             is_listed: true.into(),
             cached_bytes: 0.into(),
-        }))
+            has_lz4: OnceLock::new(),
+        };
+        file.root = file.read_index(&root_handle, &mut Window::default())?;
+        file.kept = (0..file.root.len()).map(|_| OnceLock::new()).collect();
+        // Many are never read again.
+        folder.descriptors.close(id, &mut file.descriptor);
+        Ok(file.into())
     }
 
     pub fn id(&self) -> u64 {
@@ -243,14 +191,33 @@ impl File {
         self.root_handle.end()
     }
 
+    /// Whether its first blocks show that compressing it harder would save room.
+    pub fn has_lz4(&self) -> Result<bool, Error> {
+        if let Some(known) = self.has_lz4.get() {
+            return Ok(*known);
+        }
+        let mut has_lz4 = false;
+        if let Some(index) = self.index_block(0, false, &mut Window::default())? {
+            for at in 0..index.len() {
+                has_lz4 |= matches!(Handle::listed_in(&index, at)?.0.codec, Some((Codec::Lz4, _)));
+            }
+        }
+        Ok(*self.has_lz4.get_or_init(|| has_lz4))
+    }
+
     /// An unlisted file is deleted once nothing reads it.
     pub fn set_listed(&self, is_listed: bool) {
         self.is_listed.store(is_listed, Ordering::Release);
     }
 
     /// `None` if it has no entry for the key, and `Some(None)` if that is a deletion.
-    pub fn get(&self, key: &[u8], window: &mut Window) -> Result<Option<Option<Vec<u8>>>, Error> {
-        let Some((_, index, at)) = self.locate(key, true)? else { return Ok(None) };
+    pub fn get(
+        &self,
+        key: &[u8],
+        among: &Range<usize>,
+        window: &mut Window,
+    ) -> Result<Option<Option<Vec<u8>>>, Error> {
+        let Some((_, index, at)) = self.locate(key, among, true)? else { return Ok(None) };
         let (handle, filter) = Handle::listed_in(&index, at)?;
         if handle.is_lone && index.key(at) == key {
             return Ok(Some(Some(self.read_lone(&handle)?)));
@@ -258,15 +225,34 @@ impl File {
         if handle.is_lone || !filter::may_have(filter, key) {
             return Ok(None);
         }
-        let block = self.cached(&handle).map_or_else(|| self.read(&handle, window, true), Ok)?;
-        let at = block.count_before(key);
-        Ok((at < block.len() && block.key(at) == key).then(|| block.value(at).map(<[u8]>::to_vec)))
+        let (data, mut walk) = (self.read(&handle, window, true)?, Walk::default());
+        let block = window.bytes_of(&data);
+        walk.begin(block)?;
+        walk.skip_to(block, key)?;
+        Ok((!walk.is_done() && walk.key() == key).then(|| walk.value(block).map(<[u8]>::to_vec)))
+    }
+
+    /// The numbers of the index blocks in which the two ends of a range would be.
+    pub fn indexes_of(&self, from: &[u8], to: &[u8]) -> Range<usize> {
+        self.root.count_before(from)..self.root.count_before(to)
+    }
+
+    /// Touches what the root has of this index block, and its place in the file.
+    pub fn prefetch_index(&self, number: usize) -> usize {
+        self.kept
+            .get(number)
+            .map_or(0, |it| self.root.key(number).len() + usize::from(it.get().is_some()))
     }
 
     /// Finds the first block that has this key or a greater one. Gives the number of its index block, that block, and
-    /// its position there.
-    pub fn locate(&self, key: &[u8], caches: bool) -> Result<Option<(usize, Block, usize)>, Error> {
-        let number = self.root.count_before(key);
+    /// its position there. The key must be within the range that gave `among`.
+    pub fn locate(
+        &self,
+        key: &[u8],
+        among: &Range<usize>,
+        caches: bool,
+    ) -> Result<Option<(usize, Cow<'_, Index>, usize)>, Error> {
+        let number = self.root.search(key, among.clone());
         let Some(index) = self.index_block(number, caches, &mut Window::default())? else {
             return Ok(None);
         };
@@ -280,43 +266,38 @@ impl File {
         number: usize,
         caches: bool,
         window: &mut Window,
-    ) -> Result<Option<Block>, Error> {
+    ) -> Result<Option<Cow<'_, Index>>, Error> {
         let Some(kept) = self.kept.get(number) else { return Ok(None) };
         if let Some(block) = kept.get() {
             block.prefetch_keys();
-            return Ok(Some(block.clone()));
+            return Ok(Some(Cow::Borrowed(block)));
         }
         let (handle, _) = Handle::listed_in(&self.root, number)?;
-        if let Some(block) = caches.then(|| self.cached(&handle)).flatten() {
-            return Ok(Some(block));
+        if let Some(block) = caches.then(|| self.cache().index(self.id, handle.offset)).flatten() {
+            block.prefetch_keys();
+            return Ok(Some(Cow::Owned(block)));
         }
         let window = if window.has(&handle) { window } else { &mut Window::default() };
-        let block = self.read(&handle, window, false)?;
+        let block = self.read_index(&handle, window)?;
         if caches && !(Handle::listed_in(&block, 0)?.0.codec.is_none() && self.keep(kept, &block)) {
-            self.add_to_cache(&handle, &block);
+            self.cached_bytes.fetch_add(block.memory_bytes() as u64, Ordering::Relaxed);
+            self.cache().add_index(self.id, handle.offset, block.clone());
         }
-        Ok(Some(block))
+        Ok(Some(Cow::Owned(block)))
     }
 
     /// Returns whether there was room.
-    fn keep(&self, kept: &OnceLock<Block>, block: &Block) -> bool {
-        let (room, bytes) = (&self.folder.keepable_bytes, block.memory_bytes() as u64);
-        let take = |room: u64| room.checked_sub(bytes);
-        let has_room = room.fetch_update(Ordering::Relaxed, Ordering::Relaxed, take).is_ok();
+    fn keep(&self, kept: &OnceLock<Index>, block: &Index) -> bool {
+        let has_room = self.cache().lend(block.memory_bytes());
         if has_room && kept.set(block.clone()).is_err() {
-            room.fetch_add(bytes, Ordering::Relaxed);
+            self.cache().take_back(block.memory_bytes());
         }
         has_room
     }
 
-    fn add_to_cache(&self, at: &Handle, block: &Block) {
-        self.cached_bytes.fetch_add(block.memory_bytes() as u64, Ordering::Relaxed);
-        self.cache().add_block(self.id, at.offset, block.clone());
-    }
-
     /// Of the keys and values before this key, to within a block.
     pub fn bytes_before(&self, key: &[u8]) -> Result<u64, Error> {
-        Ok(match self.locate(key, true)? {
+        Ok(match self.locate(key, &(0..self.root.len()), true)? {
             None => self.root_handle.total_bytes,
             Some((0, _, 0)) => 0,
             Some((number, _, 0)) => Handle::listed_in(&self.root, number - 1)?.0.total_bytes,
@@ -324,61 +305,128 @@ impl File {
         })
     }
 
-    pub fn cache(&self) -> &Cache {
+    fn cache(&self) -> &Cache {
         &self.folder.cache
     }
 
     /// Takes it out of the page cache, if the system agrees.
     pub fn evict(&self) {
-        if let Ok(file) = self.folder.descriptor(self.id) {
-            let _ = rustix::fs::fadvise(&*file, 0, None, rustix::fs::Advice::DontNeed);
+        let _ = fs::File::open(self.path()).map(|it| fadvise(it, 0, None, Advice::DontNeed));
+    }
+
+    pub fn read(&self, at: &Handle, window: &mut Window, caches: bool) -> Result<Data, Error> {
+        if let Some(block) = caches.then(|| self.cache().data(self.id, at.offset)).flatten() {
+            return Ok(Data::Cached(block));
         }
-    }
-
-    pub fn cached(&self, at: &Handle) -> Option<Block> {
-        self.cache().block(self.id, at.offset).inspect(Block::prefetch_keys)
-    }
-
-    pub fn read(&self, at: &Handle, window: &mut Window, caches: bool) -> Result<Block, Error> {
         window.wanted_end = window.wanted_end.min(self.disk_bytes());
-        let block = self.folder.read_block(self.id, at, window)?;
+        let data = self.read_block(at, window)?;
         if caches {
-            self.add_to_cache(at, &block);
+            let block = window.bytes_of(&data);
+            self.cached_bytes.fetch_add(block.len() as u64, Ordering::Relaxed);
+            self.cache().add_data(self.id, at.offset, block);
         }
-        Ok(block)
+        Ok(data)
+    }
+
+    /// Checks it, but does not decompress it.
+    pub fn read_stored<'a>(&self, at: &Handle, window: &'a mut Window) -> Result<&'a [u8], Error> {
+        window.wanted_end = window.wanted_end.min(self.disk_bytes());
+        self.fetch(at, window).map(|range| &window.bytes[range])
     }
 
     pub fn read_lone(&self, at: &Handle) -> Result<Vec<u8>, Error> {
-        self.folder.read_lone(self.id, at)
+        let mut window = Window::default();
+        self.read_block(at, &mut window)?;
+        Ok(if at.codec.is_some() { window.decompressed } else { window.bytes })
     }
 
     /// Reads it all from the disk.
     pub fn check(&self) -> Result<(), Error> {
         let uncached = || Window { is_uncached: true, ..Window::default() };
         let mut window = uncached();
-        self.folder.fetch(self.id, &self.root_handle, &mut window)?;
+        self.fetch(&self.root_handle, &mut window)?;
         for number in 0..self.root.len() {
             let (listed, _) = Handle::listed_in(&self.root, number)?;
-            let index = self.folder.read_block(self.id, &listed, &mut uncached())?;
+            let index = self.read_index(&listed, &mut uncached())?;
             for at in 0..index.len() {
                 let (handle, _) = Handle::listed_in(&index, at)?;
                 window.wanted_end = self.disk_bytes().min(handle.offset + SCRUB_READ_BYTES);
-                self.folder.fetch(self.id, &handle, &mut window)?;
+                self.fetch(&handle, &mut window)?;
             }
         }
         Ok(())
     }
 }
 
+/// Reading blocks.
+impl File {
+    fn path(&self) -> PathBuf {
+        self.folder.path_of(self.id)
+    }
+
+    fn opened<T>(&self, work: impl FnOnce(&fs::File) -> io::Result<T>) -> io::Result<T> {
+        self.folder.descriptors.with((self.id, &self.descriptor), || self.path(), work)
+    }
+
+    fn damaged(&self, how: &str) -> Error {
+        Error::Damaged(format!("{} {how}", self.path().display()))
+    }
+
+    /// Gives its cost.
+    fn read_at(&self, file: &fs::File, offset: u64, bytes: &mut [u8]) -> io::Result<u64> {
+        let mut result = Ok(REQUEST_COST);
+        match read_if_cached(file, offset, bytes) {
+            None => file.read_exact_at(bytes, offset)?,
+            Some(done) if done == bytes.len() => {}
+            Some(done) => (self.folder.blocking)(&mut || {
+                let read = file.read_exact_at(&mut bytes[done..], offset + done as u64);
+                result = read.map(|()| REQUEST_COST + DISK_COST);
+            }),
+        }
+        result
+    }
+
+    /// Checks a block, and gives where it is in the window.
+    fn fetch(&self, at: &Handle, window: &mut Window) -> Result<Range<usize>, Error> {
+        if !window.has(at) {
+            window.range = at.offset..window.wanted_end.max(at.end());
+            let bytes = window.len() as usize;
+            let room = room_in(&mut window.bytes, bytes);
+            let cost = match window.is_uncached {
+                true => read_uncached(&self.path(), at.offset, room).map(|()| DISK_COST),
+                false => self.opened(|file| self.read_at(file, at.offset, room)),
+            };
+            window.cost += cost.map_err(Error::of_reading)?;
+        }
+        let start = (at.offset - window.range.start) as usize;
+        let range = start..start + at.stored_bytes;
+        let is_sound = checksum(&window.bytes[range.clone()]) == at.checksum;
+        is_sound.then_some(range).ok_or_else(|| self.damaged("has the wrong checksum"))
+    }
+
+    fn read_block(&self, at: &Handle, window: &mut Window) -> Result<Data, Error> {
+        let range = self.fetch(at, window)?;
+        let Some((codec, bytes)) = at.codec else { return Ok(Data::Read(range)) };
+        let is_sound =
+            codec.decompress(&window.bytes[range], room_in(&mut window.decompressed, bytes));
+        is_sound.then_some(Data::Decompressed(bytes)).ok_or_else(|| self.damaged("is garbled"))
+    }
+
+    fn read_index(&self, at: &Handle, window: &mut Window) -> Result<Index, Error> {
+        let data = self.read_block(at, window)?;
+        Index::decode(window.bytes_of(&data))
+    }
+}
+
 impl Drop for File {
     fn drop(&mut self) {
-        let kept = self.kept.iter().filter_map(OnceLock::get).map(Block::memory_bytes);
-        self.folder.keepable_bytes.fetch_add(kept.sum::<usize>() as u64, Ordering::Relaxed);
+        let kept = self.kept.iter().filter_map(OnceLock::get).map(Index::memory_bytes);
+        self.cache().take_back(kept.sum());
+        self.folder.descriptors.close(self.id, &mut self.descriptor);
         if !*self.is_listed.get_mut() {
             self.folder.cache.note_deleted(self.id, *self.cached_bytes.get_mut());
-            self.folder.descriptors.remove(&self.id);
             // What cannot be removed now is removed at the next start.
-            let _ = fs::remove_file(self.folder.path_of(self.id));
+            let _ = fs::remove_file(self.path());
         }
     }
 }

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 use crate::Error;
 use crate::block::{BlockBuilder, put};
 use crate::codec::Codec;
+use crate::cursor::WholeBlock;
 use crate::disk::patiently;
 use crate::file::{File, Folder, Handle, checksum};
 use crate::filter::FilterBuilder;
@@ -20,6 +21,9 @@ const PLAIN_BLOCK_BYTES: usize = 4 << 10;
 /// Such a value is never cached, and is read only when it is asked for.
 const LONE_BYTES_MIN: usize = 64 << 10;
 const INDEX_BLOCK_ENTRIES: usize = 32;
+/// After data that would not compress, this share as much again is not tried, up to this size.
+const UNTRIED_DIVISOR: usize = 4;
+const UNTRIED_BYTES_MAX: usize = 512 << 10;
 const BUFFER_BYTES: usize = 256 << 10;
 
 pub struct FileWriter {
@@ -36,6 +40,10 @@ pub struct FileWriter {
 struct Tree {
     output: BufWriter<fs::File>,
     codec: Option<Codec>,
+    /// Since the last block that was compressed.
+    plain_bytes: usize,
+    /// So much more need not be tried.
+    untried_bytes: usize,
     offset: u64,
     total_bytes: u64,
     index: BlockBuilder,
@@ -53,7 +61,16 @@ impl FileWriter {
         let (data, index, root) = Default::default();
         // A compressed run is large, and so has keys of nearly every range.
         let filter = FilterBuilder::new(codec.is_none());
-        let tree = Tree { output, codec, offset: 0, total_bytes: 0, index, root };
+        let tree = Tree {
+            output,
+            codec,
+            plain_bytes: 0,
+            untried_bytes: 0,
+            offset: 0,
+            total_bytes: 0,
+            index,
+            root,
+        };
         let unfinished = Unfinished(Some(folder.path_of(id)));
         Ok(FileWriter { folder: folder.clone(), id, data, filter, tree, unfinished })
     }
@@ -66,8 +83,9 @@ impl FileWriter {
     /// With `None` it deletes the key.
     pub fn add(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), Error> {
         let bytes = key.len() + value.map_or(0, <[u8]>::len);
-        let block_bytes = if self.tree.codec.is_some() { BLOCK_BYTES } else { PLAIN_BLOCK_BYTES };
-        if self.data.bytes().max(bytes) >= block_bytes {
+        let al = crate::knob!("X_ALIGN", 0) as usize;
+        let edge = al > 0 && self.data.bytes() >= self.block_bytes() / al && self.filter.common_bytes.is_some_and(|c| crate::block::shared_bytes(self.data.last_key(), key) + 1 < c);
+        if edge || self.data.bytes().max(bytes) >= self.block_bytes() {
             self.end_block()?;
         }
         self.tree.total_bytes += bytes as u64;
@@ -76,6 +94,29 @@ impl FileWriter {
         }
         self.filter.add(key, self.data.add(key, value));
         Ok(())
+    }
+
+    fn block_bytes(&self) -> usize {
+        if self.tree.codec.is_some() { crate::knob!("X_BLOCK", 8192) as usize } else { PLAIN_BLOCK_BYTES }
+    }
+
+    /// A small block is better joined to its neighbours.
+    pub fn would_copy(&self, WholeBlock { handle, bytes, .. }: &WholeBlock<'_>) -> bool {
+        *bytes as usize >= self.block_bytes() / crate::knob!("X_ALIGN", 2) as usize
+            && match handle.codec {
+                Some((codec, _)) => self.tree.codec == Some(codec),
+                None => self.tree.codec_for(handle.stored_bytes).is_none(),
+            }
+    }
+
+    pub fn copy(&mut self, block: &WholeBlock<'_>, stored: &[u8]) -> Result<(), Error> {
+        self.end_block()?;
+        let tree = &mut self.tree;
+        tree.total_bytes += block.bytes;
+        let handle = Handle { offset: tree.offset, total_bytes: tree.total_bytes, ..block.handle };
+        tree.output.write_all(stored)?;
+        tree.offset = handle.end();
+        tree.list(block.last_key, handle, block.filter)
     }
 
     /// The file is then durable once its directory has been synced. It is unlisted.
@@ -101,13 +142,30 @@ impl FileWriter {
 impl Tree {
     /// A lone block has no filter.
     fn add(&mut self, last_key: &[u8], block: &[u8], filter: Option<&[u8]>) -> Result<(), Error> {
-        let handle = match self.codec.and_then(|codec| codec.compress(block)) {
-            Some(less) => Handle { codec: self.codec.zip(Some(block.len())), ..self.write(&less)? },
+        let codec = self.codec_for(block.len());
+        let handle = match codec.and_then(|codec| codec.compress(block)) {
+            Some(less) => Handle { codec: codec.zip(Some(block.len())), ..self.write(&less)? },
             None => self.write(block)?,
         };
-        let mut entry = Vec::with_capacity(size_of::<Handle>() + filter.map_or(0, <[u8]>::len));
-        put(&mut entry, Handle { is_lone: filter.is_none(), ..handle });
-        entry.extend_from_slice(filter.unwrap_or_default());
+        self.list(
+            last_key,
+            Handle { is_lone: filter.is_none(), ..handle },
+            filter.unwrap_or_default(),
+        )
+    }
+
+    fn codec_for(&self, bytes: usize) -> Option<Codec> {
+        self.codec.filter(|_| bytes > self.untried_bytes)
+    }
+
+    fn list(&mut self, last_key: &[u8], handle: Handle, filter: &[u8]) -> Result<(), Error> {
+        let bytes = handle.stored_bytes;
+        self.plain_bytes = if handle.codec.is_some() { 0 } else { self.plain_bytes + bytes };
+        let most = (self.plain_bytes / UNTRIED_DIVISOR).min(UNTRIED_BYTES_MAX);
+        self.untried_bytes = self.untried_bytes.checked_sub(bytes).unwrap_or(most).min(most);
+        let mut entry = Vec::with_capacity(size_of::<Handle>() + filter.len());
+        put(&mut entry, handle);
+        entry.extend_from_slice(filter);
         self.index.add(last_key, Some(&entry));
         if self.index.len() == INDEX_BLOCK_ENTRIES { self.end_index_block() } else { Ok(()) }
     }

@@ -4,7 +4,7 @@
 //! Neighbouring keys share most prefixes, and those that all of them share are left out. The depth is the greatest at
 //! which there are no more prefixes than keys.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 /// About one absent key in fifty then passes.
 const HASHES_PER_WORD: usize = 6;
@@ -16,7 +16,7 @@ pub struct FilterBuilder {
     has_prefixes: bool,
     hashes: Vec<u64>,
     /// How many bytes all the keys share, once there are two.
-    common_bytes: Option<usize>,
+    pub common_bytes: Option<usize>,
     /// For each key that brought new prefixes: where it begins in `text`, and their lengths.
     branches: Vec<(usize, Range<usize>)>,
     text: Vec<u8>,
@@ -70,6 +70,12 @@ impl FilterBuilder {
         }
         DEPTH_MAX
     }
+}
+
+/// How many keys the block may have. A lone one has no filter.
+pub fn key_count(filter: &[u8]) -> RangeInclusive<u64> {
+    let hashes = (filter.len() / size_of::<u64>() * HASHES_PER_WORD) as u64;
+    hashes.saturating_sub(HASHES_PER_WORD as u64) / 2 + 1..=hashes.max(1)
 }
 
 pub fn may_have(filter: &[u8], key: &[u8]) -> bool {

@@ -6,10 +6,10 @@
 //! deletion of the files that it reads.
 //!
 //! - `shards`, `manifest`, `memo`: which files hold which keys, and how that is stored.
-//! - `policy`: what to compact. `engine`: carrying out flushes and compactions.
-//! - `file`, `block`, `filter`, `codec`, `file_writer`: one sorted file (journal/decisions/280-sorted-files.md).
+//! - `policy`: what to compact. `engine`, `rewrite`: carrying out flushes and compactions.
+//! - `file`, `block`, `walk`, `filter`, `codec`, `file_writer`: one sorted file (journal/decisions/280-sorted-files.md).
 //! - `writer`, `cursor`, `merge`, `gaps`, `snapshot`: writing and reading. `keys`: kinds, spaces and long keys.
-//! - `cache`, `ranges`: what is kept in memory. `reading`: what reads cost.
+//! - `descriptors`, `cache`, `ranges`, `merged_range`, `watch`: what is kept in memory. `reading`: what reads cost.
 //!
 //! Invariants:
 //!
@@ -25,6 +25,7 @@ mod block;
 mod cache;
 mod codec;
 mod cursor;
+mod descriptors;
 pub mod disk;
 mod engine;
 mod error;
@@ -36,12 +37,17 @@ mod keys;
 mod manifest;
 mod memo;
 mod merge;
+mod merged_range;
 mod policy;
 mod ranges;
 mod reading;
+mod rewrite;
 mod shards;
 mod snapshot;
+mod walk;
+mod watch;
 mod writer;
+pub mod x; // X
 
 pub use batch::Batch;
 pub use engine::{Engine, Options};

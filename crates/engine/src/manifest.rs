@@ -71,7 +71,7 @@ pub fn read(directory: &Path, owner: u64, folder: &Arc<Folder>) -> Result<Shards
             ..Shard::default()
         }));
     }
-    Ok(Shards { list, spaces, version: 0 })
+    Ok(Shards { list, spaces, ..Shards::default() })
 }
 
 /// If the disk is full, the old manifest stands.

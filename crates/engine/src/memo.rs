@@ -1,4 +1,4 @@
-//! Something that is worked out from a shard once, and holds until the shard changes.
+//! Something that is worked out from shards once, and holds until they change.
 
 use std::ops::Deref;
 use std::sync::OnceLock;
@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 pub struct Memo<T>(OnceLock<T>);
 
 impl<T> Clone for Memo<T> {
-    /// A shard is copied to be changed, so the copy is empty.
+    /// Shards are copied to be changed, so the copy is empty.
     fn clone(&self) -> Memo<T> {
         Memo(OnceLock::new())
     }

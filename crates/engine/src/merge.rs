@@ -16,8 +16,21 @@ pub fn merge(
     purpose: Purpose,
     mut visit: impl FnMut(&[u8], Option<&[u8]>) -> Flow,
 ) -> Flow {
+    take_turns(runs, from, to, purpose, |cursor, limit| cursor.visit_before(limit, &mut visit))
+}
+
+/// Gives the turn to the cursor that has the least key, with the next key of any other. `turn` must visit that key.
+#[inline]
+pub fn take_turns(
+    runs: &[Run],
+    from: &[u8],
+    to: Option<&[u8]>,
+    purpose: Purpose,
+    mut turn: impl FnMut(&mut Cursor<'_>, Option<&[u8]>) -> Flow,
+) -> Flow {
     // `order` has positions in `cursors`, by their present keys, of which no two are equal.
     let (mut cursors, mut order) = (Vec::with_capacity(runs.len()), Vec::with_capacity(runs.len()));
+    Run::prefetch(runs);
     for run in runs {
         if let Some(cursor) = Cursor::open(run, from, to.unwrap_or(&run.extent.to), purpose)? {
             order.insert(0, cursors.len());
@@ -26,11 +39,18 @@ pub fn merge(
         }
     }
     while let Some(&first) = order.first() {
-        let limit = order.get(1).map(|&second| cursors[second].key());
-        let ControlFlow::Continue(count) = cursors[first].visit_before(limit, &mut visit)? else {
-            return Ok(ControlFlow::Break(()));
+        let (cursor, limit) = match order.get(1) {
+            None => (&mut cursors[first], None),
+            Some(&second) => {
+                let [cursor, next] =
+                    cursors.get_disjoint_mut([first, second]).expect("they differ");
+                (cursor, Some(next.key()))
+            }
         };
-        match cursors[first].advance_by(count)? {
+        if turn(cursor, limit)?.is_break() {
+            return Ok(ControlFlow::Break(()));
+        }
+        match cursor.settle()? {
             true => reorder(&mut cursors, &mut order)?,
             false => _ = order.remove(0),
         }
@@ -48,7 +68,7 @@ fn reorder(cursors: &mut [Cursor<'_>], order: &mut Vec<usize>) -> Result<(), Err
             Ordering::Greater => order.swap(at - 1, at),
             Ordering::Equal => {
                 (order[at - 1], order[at]) = (moved.max(next), moved.min(next));
-                if !cursors[order[at]].advance_by(1)? {
+                if !cursors[order[at]].skip()? {
                     order.remove(at);
                     break;
                 }

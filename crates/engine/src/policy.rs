@@ -7,9 +7,11 @@
 //! - **Reads.** Readers have spent as much on going through separate runs as it costs to merge those.
 //! - **Room.** The runs hide much of their base, or keep a file that is mostly unused.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use crate::Error;
 use crate::shards::{Run, Shard, Shards};
 
 /// A merge is due once it is so many times as large as the largest of its runs.
@@ -42,7 +44,7 @@ pub struct Merge {
     pub shard: Arc<Shard>,
     pub first: usize,
     /// Whether it moves a run that has outlived most of its file. Such a shard is seldom merged.
-    is_rescue: bool,
+    pub is_rescue: bool,
 }
 
 /// Where a merge writes. Merges share a file, and so its syncs, with others whose runs will last about as long.
@@ -80,31 +82,34 @@ impl Merge {
     }
 }
 
-/// The merges of the next compaction. They have one target.
+/// The merges of the next compaction. One commit serves them all, so it takes what is due up to a file's size, deepest first.
 pub fn choose(
     shards: &Shards,
     is_free: impl Fn(&Shard) -> bool,
     is_forgotten: impl Fn(&Run) -> bool,
     file_bytes: u64,
 ) -> Vec<Merge> {
-    let emptied = files_to_empty(shards);
+    let emptied = shards.files_to_empty.get_or_init(|| files_to_empty(shards));
     let must_go = |run: &Run| emptied.contains(&run.file.id()) || is_forgotten(run);
-    let mut compactions = BTreeMap::<_, (Vec<Merge>, u64, u64)>::new();
+    let (mut due, mut gains) = (Vec::new(), 0u64);
     for shard in shards.list.iter().filter(|shard| is_free(shard)) {
         let Some((first, gain)) = first_to_merge(shard, must_go, file_bytes) else { continue };
         let is_rescue = first > 0 && shard.runs.iter().any(must_go);
-        let merge = Merge { first, shard: shard.clone(), is_rescue };
-        let target = merge.target(file_bytes);
-        let owner = (target == Target::OwnFiles).then_some(&shard.from);
-        let (merges, bytes, gains) = compactions.entry((target, owner)).or_default();
-        if merges.is_empty() || *bytes + merge.bytes() < file_bytes {
-            (*bytes, *gains) = (*bytes + merge.bytes(), gains.saturating_add(gain));
-            merges.push(merge);
-        }
+        due.push(Merge { first, shard: shard.clone(), is_rescue });
+        gains = gains.saturating_add(gain);
     }
-    let worthwhile = compactions.into_values().filter(|it| it.2 >= file_bytes / COMMIT_DIVISOR);
-    let depth = |merges: &Vec<Merge>| merges.iter().map(|it| it.shard.runs.len()).max();
-    worthwhile.map(|(merges, ..)| merges).max_by_key(depth).unwrap_or_default()
+    if gains < file_bytes / COMMIT_DIVISOR {
+        return Vec::new();
+    }
+    due.sort_by_key(|merge| Reverse(merge.shard.runs.len()));
+    let mut bytes = 0;
+    due.retain(|merge| {
+        let fits = bytes == 0 || bytes + merge.bytes() < file_bytes;
+        bytes += if fits { merge.bytes().max(1) } else { 0 };
+        fits
+    });
+    due.sort_by(|a, b| a.shard.from.cmp(&b.shard.from));
+    due
 }
 
 /// The shard that frees most for each byte that is rewritten, if the store may have too much garbage.
@@ -124,7 +129,26 @@ pub fn dirtiest(
     let share =
         |base: u64, hidden: u64| (1000 * hidden).div_ceil(base + file_bytes / COMMIT_DIVISOR + 1);
     let (shard, ..) = weighed.into_iter().max_by_key(|&(_, base, hidden)| share(base, hidden))?;
-    (garbage_bytes > base_bytes / GARBAGE_DIVISOR).then(|| Merge::whole(shard))
+    (garbage_bytes > base_bytes / crate::knob!("X_GARB", 9)).then(|| Merge::whole(shard))
+}
+
+/// A shard whose base was written while there was plenty of room. Those that have readers come last.
+pub fn loosest(
+    shards: &Shards,
+    is_free: impl Fn(&Shard) -> bool,
+    file_bytes: u64,
+) -> Result<Option<Merge>, Error> {
+    let mut found = None;
+    for shard in shards.list.iter().filter(|shard| is_free(shard) && !shard.runs.is_empty()) {
+        let merge = Merge::whole(shard);
+        if shard.runs[0].file.has_lz4()? && merge.target(file_bytes) == Target::OwnFiles {
+            if !shard.is_read() {
+                return Ok(Some(merge));
+            }
+            found = Some(merge);
+        }
+    }
+    Ok(found)
 }
 
 /// Their ids. The emptiest go first.
@@ -134,6 +158,7 @@ fn files_to_empty(shards: &Shards) -> BTreeSet<u64> {
         files.entry(file.id()).or_insert((0, extent.file_bytes)).0 += extent.bytes;
     }
     let allowed_bytes = files.values().map(|(used, _)| used).sum::<u64>() / UNUSED_DIVISOR;
+    let allowed_bytes = allowed_bytes * UNUSED_DIVISOR / crate::knob!("X_UNUSED", 32); // X
     let mut sparse =
         Vec::from_iter(files.into_iter().filter(|(_, (used, all))| *used < all / USED_DIVISOR));
     sparse.sort_unstable_by_key(|&(id, (used, all))| (1000 * (all - used) / all, id));
@@ -151,6 +176,7 @@ fn first_to_merge(
     must_go: impl Fn(&Run) -> bool,
     file_bytes: u64,
 ) -> Option<(usize, u64)> {
+    #[allow(non_snake_case)] let (G, BC, HD) = (crate::knob!("X_GROWTH", 6), crate::knob!("X_BASE", 4), crate::knob!("X_HIDDEN", 50)); // X
     let runs = &shard.runs;
     let (base, above) = runs.split_first()?;
     let (mut bytes, mut largest, mut read_cost) = (0, 1, 0);
@@ -158,11 +184,14 @@ fn first_to_merge(
     for (at, run) in runs.iter().enumerate().rev() {
         (bytes, largest) = (bytes + run.extent.bytes, run.extent.bytes.max(largest));
         let cost = if at == 0 { BASE_COST * bytes } else { bytes };
+        let cost = cost / if at == 0 { BASE_COST } else { 1 } * if at == 0 { BC } else { 1 } * 100 / crate::knob!("X_READS", 100); // X
+        let big = largest; let largest = big * G / GROWTH + 1; // X
         if bytes >= GROWTH * largest || must_go(run) {
             (first, gain) = (Some(at), u64::MAX);
         } else if read_cost > cost {
             (first, gain) = (Some(at), gain.max(read_cost - cost));
         }
+        let largest = big; // X
         if at < RUNS_MAX {
             best_growth = best_growth.max((1000 * bytes / largest, at));
         }
@@ -174,6 +203,7 @@ fn first_to_merge(
         if is_top_heavy { Some(0) } else { (runs.len() > RUNS_MAX).then_some(best_growth.1) };
     let first = first.into_iter().chain(forced).min()?;
     let replacing_bytes: u64 = above.iter().map(Run::replacing_bytes).sum();
+    let replacing_bytes = replacing_bytes * 50 / HD; // X
     let hides_much =
         replacing_bytes + deleted_bytes(base, above) >= base.extent.bytes / HIDDEN_DIVISOR;
     Some((if hides_much { 0 } else { first }, if forced.is_some() { u64::MAX } else { gain }))

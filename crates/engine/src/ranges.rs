@@ -1,27 +1,18 @@
 //! Scanning a whole prefix through the cache of merged ranges.
 //!
 //! A busy range has entries in every run. To cache their blocks would keep each key several times, and each scan
-//! would merge them again. So the result of the scan is cached instead, with the store's version. The next scan
-//! reads only the runs that have come since. Flushes and compactions never touch the cache.
-//!
-//! Such a run may have been merged with older ones. To lay it over the range again is still right, because it has
-//! the newest entry of each of its keys, deletions included. Where that fails, the shard says so (`Shard::since`).
+//! would merge them again. So the result of the scan is cached instead, and flushes keep it current (`watch.rs`).
 
 use std::cell::Cell;
 use std::ops::ControlFlow::{Break, Continue};
-use std::sync::atomic::Ordering::Relaxed;
 
 use waypoint_place::{Found, Stretch};
 
-use crate::Error;
-use crate::cache::MergedRange;
 use crate::cursor::Flow;
-use crate::keys::{HEAD_BYTES, SECTION_BYTES};
-use crate::merge::merge;
+use crate::merged_range::{Lookup, may_cache};
 use crate::reading::Purpose;
-use crate::shards::{Run, Shard};
+use crate::snapshot::Snapshot;
 
-const RANGE_BYTES_MAX: usize = 128 << 10;
 /// A scan gives so many entries as it finds them. From then on it gives them each time that it has twice as many.
 const SINGLE_ENTRIES: usize = 16;
 
@@ -30,50 +21,38 @@ thread_local! {
     static FOUND: Cell<Stretch> = Cell::default();
 }
 
-impl Shard {
-    /// As [`Shard::scan`]. The prefix ends at `to`, within this shard, which is that of the store's `version`.
+impl Snapshot {
+    /// The outer `None` is for a key of which the cache knows nothing.
+    pub(crate) fn get_from_range(&self, stored_key: &[u8]) -> Option<Option<Vec<u8>>> {
+        let range = self.cache.range_around(stored_key)?;
+        match with_buffer(|buffer| range.look_up(&self.cache, self.shards.version, buffer)) {
+            Lookup::Entries(it) => Some(it.get(&stored_key[range.omitted..]).map(<[u8]>::to_vec)),
+            Lookup::Unfit | Lookup::Unknown => None,
+        }
+    }
+
+    /// As [`Snapshot::entries`], for a prefix that ends at `to`.
     /// Keys that come singly are whole. Those in stretches lack their first `omitted` bytes, and none of them is long.
-    pub fn scan_prefix(
+    pub(crate) fn scan_prefix(
         &self,
         (prefix, to): (&[u8], &[u8]),
-        version: u64,
         omitted: usize,
         mut visit: impl FnMut(Found<'_>) -> Flow,
     ) -> Flow {
-        let Some(cache) = self.runs.first().map(|base| base.file.cache()) else {
-            return Ok(Continue(()));
-        };
-        let keep = |entries| {
-            let (prefix, version) = (prefix.into(), version.into());
-            cache.add_range(MergedRange { prefix, version, omitted, entries });
-        };
+        let mut t = crate::x::timer("scan", prefix[0]); // X
+        let (cache, version) = (&*self.cache, self.shards.version);
         let cached = cache.range(prefix).filter(|it| it.omitted == omitted);
-        let cached_version = cached.as_ref().map_or(0, |it| it.version.load(Relaxed));
         with_buffer(|found| {
-            if let Some(range @ MergedRange { entries: Some(old), .. }) = cached.as_deref()
-                && (self.since..=version).contains(&cached_version)
-            {
-                let newer =
-                    &self.runs[self.runs.partition_point(|it| it.version <= cached_version)..];
-                match lay_over(old, newer, (prefix, to), omitted, found)? {
-                    Laid::Unchanged => {
-                        if !newer.is_empty() {
-                            range.version.fetch_max(version, Relaxed);
-                        }
-                        return visit(Found::Many(old, 0..old.len()));
-                    }
-                    Laid::Changed => {
-                        keep(Some(found.clone()));
-                        return visit(Found::Many(found, 0..found.len()));
-                    }
-                    Laid::Unfit => found.clear(),
-                }
+            let lookup = cached.as_ref().map(|range| range.look_up(cache, version, found));
+            if let Some(Lookup::Entries(entries)) = &lookup {
+                return visit(Found::Many(entries, 0..entries.len()));
             }
-
-            let was_unfit = cached.as_ref().is_some_and(|it| it.entries.is_none());
+            found.clear();
+            t.2 = 1 + lookup.as_ref().map_or(0, |it| 1 + matches!(it, Lookup::Unfit) as u8); // X
+            let was_unfit = matches!(lookup, Some(Lookup::Unfit));
             let purpose = if was_unfit { Purpose::Blocks } else { Purpose::Range };
             let (mut fits, mut given) = (true, 0);
-            let mut flow = self.scan(prefix, Some(to), purpose, |key, value| {
+            let mut flow = self.entries(prefix, Some(to), purpose, |key, value| {
                 fits = fits && may_cache(found.size_bytes(), key, value);
                 if fits {
                     found.push(&key[omitted..], value);
@@ -93,57 +72,16 @@ impl Shard {
                 flow = visit(Found::Many(found, given..found.len()))?;
             }
             let is_news = if is_whole { !found.is_empty() || cached.is_some() } else { !was_unfit };
-            if is_news && cached_version <= version {
-                keep(is_whole.then(|| found.clone()));
+            if is_news {
+                cache.add_range(prefix, omitted, version, is_whole.then_some(found));
             }
             Ok(flow)
         })
     }
 }
 
-/// Whether a range of so many bytes may have this entry too.
-#[inline]
-fn may_cache(bytes: usize, key: &[u8], value: &[u8]) -> bool {
-    bytes + key.len() + value.len() <= RANGE_BYTES_MAX && key.len() < SECTION_BYTES + HEAD_BYTES
-}
-
-enum Laid {
-    Unchanged,
-    Changed,
-    /// It would be too large or have a long key, or the runs have too many deletions to go through.
-    Unfit,
-}
-
-fn lay_over(
-    old: &Stretch,
-    runs: &[Run],
-    (from, to): (&[u8], &[u8]),
-    omitted: usize,
-    new: &mut Stretch,
-) -> Result<Laid, Error> {
-    let (mut rest, mut changed_bytes) = (0..old.len(), 0);
-    let flow = merge(runs, from, Some(to), Purpose::Range, |key, value| {
-        if !may_cache(changed_bytes, key, value.unwrap_or_default()) {
-            return Ok(Break(()));
-        }
-        changed_bytes += key.len() + value.map_or(0, <[u8]>::len);
-        new.push_all(old, old.cut_at(&mut rest, &key[omitted..]));
-        value.into_iter().for_each(|value| new.push(&key[omitted..], value));
-        Ok(Continue(()))
-    })?;
-    if flow.is_break() {
-        return Ok(Laid::Unfit);
-    }
-    if changed_bytes == 0 {
-        return Ok(Laid::Unchanged);
-    }
-    new.push_all(old, rest);
-    Ok(if new.size_bytes() <= RANGE_BYTES_MAX { Laid::Changed } else { Laid::Unfit })
-}
-
 fn with_buffer<T>(work: impl FnOnce(&mut Stretch) -> T) -> T {
     let mut buffer = FOUND.take();
-    buffer.clear();
     let result = work(&mut buffer);
     FOUND.set(buffer);
     result

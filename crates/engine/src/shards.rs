@@ -26,8 +26,8 @@ pub type Key = Arc<[u8]>;
 pub struct Run {
     pub file: Arc<File>,
     pub extent: Extent,
-    /// The version of the store that its newest flush made.
-    pub version: u64,
+    /// See [`File::indexes_of`].
+    pub indexes: Range<usize>,
     pub read_cost: ReadCost,
 }
 
@@ -77,7 +77,23 @@ impl Extent {
 
 impl Run {
     pub fn new(file: Arc<File>, extent: Extent) -> Run {
-        Run { file, extent, version: 0, read_cost: ReadCost::default() }
+        Run {
+            indexes: file.indexes_of(&extent.from, &extent.to),
+            file,
+            extent,
+            read_cost: ReadCost::default(),
+        }
+    }
+
+    /// Has the processor fetch what a read of each begins with, all at once.
+    pub fn prefetch(runs: &[Run]) {
+        let touch = |Run { file, extent, read_cost, .. }: &Run| {
+            let ends = extent.from.first().copied().max(extent.to.first().copied());
+            u64::from(ends.unwrap_or(0)) ^ file.id() ^ read_cost.get()
+        };
+        std::hint::black_box(runs.iter().map(touch).fold(0, |all, it| all ^ it));
+        let indexes = runs.iter().map(|run| run.file.prefetch_index(run.indexes.start));
+        std::hint::black_box(indexes.fold(0, |all, it| all ^ it));
     }
 
     /// The part of it that may replace older entries.
@@ -121,11 +137,13 @@ pub struct Shard {
     pub gaps: Gaps,
     /// Its part of the manifest.
     pub listing: Memo<Vec<u8>>,
-    /// Every change after this version of the store is an entry of a run. Older deletions may have left none.
-    pub since: u64,
 }
 
 impl Shard {
+    fn empty(from: Key) -> Arc<Shard> {
+        Arc::new(Shard { from, ..Shard::default() })
+    }
+
     /// Whether anybody has read it since its base was written.
     pub fn is_read(&self) -> bool {
         self.runs.iter().any(|run| run.read_cost.get() > 0)
@@ -147,13 +165,16 @@ pub struct Shards {
     pub list: Vec<Arc<Shard>>,
     /// All that may have keys.
     pub spaces: BTreeSet<Space>,
-    /// Counts the changes since the engine was opened.
+    /// Counts the flushes since the engine was opened.
     pub version: u64,
+    /// See `policy.rs`.
+    pub files_to_empty: Memo<BTreeSet<u64>>,
 }
 
 impl Default for Shards {
     fn default() -> Shards {
-        Shards { list: vec![Arc::default()], spaces: BTreeSet::new(), version: 0 }
+        let (spaces, version, files_to_empty) = Default::default();
+        Shards { list: vec![Arc::default()], spaces, version, files_to_empty }
     }
 }
 
@@ -186,7 +207,7 @@ impl Shards {
         let Extent { from, to, bytes, entries, deletions, file_bytes, holes, .. } = &run.extent;
         let before = self.position_of(from);
         if !self.list[before].has_kind_of(from) {
-            self.list.insert(before + 1, self.new_shard(from[..1].into()));
+            self.list.insert(before + 1, Shard::empty(from[..1].into()));
         }
         let reached = self.position_of(from)..self.list.partition_point(|shard| shard.from < *to);
         let count = reached.len() as u64;
@@ -201,7 +222,7 @@ impl Shards {
                 holes: holes.clone(),
                 appended_bytes: 0,
             };
-            let mut part = Run { version: run.version, ..Run::new(run.file.clone(), extent) };
+            let mut part = Run::new(run.file.clone(), extent);
             part.read_cost.add(run.read_cost.get() / count);
             let runs = &mut Arc::make_mut(&mut self.list[position]).runs;
             if let Some(end) = runs.iter().map(|older| &older.extent.to).max() {
@@ -212,19 +233,14 @@ impl Shards {
         Ok(())
     }
 
-    fn new_shard(&self, from: Key) -> Arc<Shard> {
-        Arc::new(Shard { from, since: self.version, ..Shard::default() })
-    }
-
     /// Deletes a range. With no `to`, it has no end.
     pub fn clear(&mut self, from: &[u8], to: Option<&[u8]>) -> Result<(), Error> {
         let first = self.position_of(from);
         let reached =
             self.list[first..].iter_mut().take_while(|it| to.is_none_or(|to| *it.from < *to));
-        reached.map(Arc::make_mut).try_for_each(|shard| {
-            shard.since = self.version;
-            shard.runs.iter_mut().try_for_each(|run| run.clear(from, to))
-        })
+        reached
+            .map(Arc::make_mut)
+            .try_for_each(|shard| shard.runs.iter_mut().try_for_each(|run| run.clear(from, to)))
     }
 
     /// Replaces `old`'s runs from `first` on with what merging them gave, beneath any that have come since.
@@ -241,22 +257,18 @@ impl Shards {
         }
         runs.truncate(first);
         for run in merged.iter_mut() {
-            run.version = old.runs.last().map_or(0, |newest| newest.version);
             // What was spent on the oldest of them did not count towards this merge, so it does towards the next.
             run.read_cost.add(if first > 0 { old.runs[first].read_cost.get() } else { 0 });
         }
         if first == 0 {
             let starts =
                 [&old.from].into_iter().chain(merged.iter().skip(1).map(|it| &it.extent.from));
-            let new = Vec::from_iter(starts.map(|from| self.new_shard(from.clone())));
+            let new = Vec::from_iter(starts.map(|from| Shard::empty(from.clone())));
             self.list.splice(position..=position, new);
         }
         merged.iter().chain(&newer).try_for_each(|run| self.push(run))?;
         if self.list[position].runs.is_empty() {
             self.list.remove(position);
-            if self.list[position - 1].has_kind_of(&old.from) {
-                Arc::make_mut(&mut self.list[position - 1]).since = self.version;
-            }
         }
         Ok(())
     }

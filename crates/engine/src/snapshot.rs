@@ -7,17 +7,19 @@ use std::sync::Arc;
 use waypoint_place::{Base, Finder, Found, Visitor};
 
 use crate::Error;
+use crate::cache::Cache;
 use crate::cursor::Flow;
 use crate::file::Window;
 use crate::keys::{
     HEAD_BYTES, SECTION_BYTES, Space, end_of_prefix, kind_of, split_tail, successor, tail_of,
 };
 use crate::reading::{Purpose, SEARCH_COST};
-use crate::shards::{Shard, Shards};
+use crate::shards::{Run, Shards};
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Snapshot {
     pub(crate) shards: Arc<Shards>,
+    pub(crate) cache: Arc<Cache>,
     disk_bytes: u64,
 }
 
@@ -30,17 +32,23 @@ struct Keys<'a> {
 }
 
 impl Snapshot {
-    pub(crate) fn new(shards: Shards) -> Snapshot {
+    pub(crate) fn new(shards: Shards, cache: &Arc<Cache>) -> Snapshot {
         let disk_bytes = shards.files().iter().map(|file| file.disk_bytes()).sum();
-        Snapshot { shards: Arc::new(shards), disk_bytes }
+        Snapshot { shards: Arc::new(shards), cache: cache.clone(), disk_bytes }
     }
 
     pub fn get(&self, space: Space, key: &[u8]) -> Result<Option<Vec<u8>>, Error> {
+        let mut _t = crate::x::timer("get", kind_of(key)); // X
         let stored = &space.stored_key(key)[..];
-        let runs = self.shards.list[self.shards.position_of(stored)].runs.iter().rev();
-        for run in runs.filter(|it| it.extent.has(stored)) {
+        if let Some(value) = self.get_from_range(stored) {
+            _t.2 = 1; // X
+            return Ok(value);
+        }
+        let runs = &self.shards.list[self.shards.position_of(stored)].runs;
+        Run::prefetch(runs);
+        for run in runs.iter().rev().filter(|it| it.extent.has(stored)) {
             let mut window = Window::default();
-            let found = run.file.get(stored, &mut window)?;
+            let found = run.file.get(stored, &run.indexes, &mut window)?;
             run.read_cost.add(SEARCH_COST + window.cost);
             return match found {
                 None => continue,
@@ -141,11 +149,8 @@ impl Snapshot {
             let prefix_end = end.filter(|_| purpose == Purpose::Range);
             // What may be left after a long key is no whole prefix.
             purpose = if purpose == Purpose::Range { Purpose::Blocks } else { purpose };
-            flow = match prefix_end.and_then(|end| Some((self.sole_shard(&start, end)?, end))) {
-                Some((shard, end)) => {
-                    let omitted = SECTION_BYTES + omitted;
-                    shard.scan_prefix((&start, end), self.shards.version, omitted, give)?
-                }
+            flow = match prefix_end {
+                Some(end) => self.scan_prefix((&start, end), SECTION_BYTES + omitted, give)?,
                 None => self.entries(&start, end, purpose, |key, it| give(Found::One(key, it)))?,
             };
             if let Some(rest) = resumed {
@@ -210,13 +215,6 @@ impl Snapshot {
         })?;
         keys.sort_unstable();
         Ok(keys)
-    }
-
-    /// The shard that has the whole of this range, if one does.
-    fn sole_shard(&self, from: &[u8], to: &[u8]) -> Option<&Shard> {
-        let first = self.shards.position_of(from);
-        let is_in_one = self.shards.end_of(first).is_none_or(|end| *to <= **end);
-        Some(&*self.shards.list[first]).filter(|shard| is_in_one && shard.has_kind_of(from))
     }
 
     /// Visits each stored key of `from`'s kind that has not been deleted.

@@ -1,11 +1,10 @@
 //! Writing runs, in the order of their keys, into as few files as their size allows.
 
-use std::fs;
 use std::sync::Arc;
 
 use crate::Error;
 use crate::codec::Codec;
-use crate::disk::patiently;
+use crate::cursor::WholeBlock;
 use crate::file::Folder;
 use crate::file_writer::FileWriter;
 use crate::keys::successor;
@@ -48,6 +47,20 @@ impl Writer {
         if file.bytes() >= self.file_bytes { self.end_file() } else { Ok(()) }
     }
 
+    /// Whether it would store this block much as it is, after the last key. No run may begin with such a block.
+    pub fn would_copy(&self, block: &WholeBlock<'_>) -> bool {
+        self.extent.is_some() && self.file.as_ref().is_some_and(|file| file.would_copy(block))
+    }
+
+    pub fn copy(&mut self, block: &WholeBlock<'_>, stored: &[u8]) -> Result<(), Error> {
+        let (extent, file) = self.extent.as_mut().zip(self.file.as_mut()).expect("it has agreed");
+        extent.bytes += block.bytes;
+        extent.entries += block.entries;
+        block.last_key.clone_into(&mut self.last_key);
+        file.copy(block, stored)?;
+        if file.bytes() >= self.file_bytes { self.end_file() } else { Ok(()) }
+    }
+
     /// Gives how many runs have been ended in all.
     pub fn end_run(&mut self) -> usize {
         if let Some(extent) = self.extent.take() {
@@ -56,13 +69,9 @@ impl Writer {
         self.runs.len() + self.extents.len()
     }
 
-    /// The files are then durable.
+    /// The files are durable once their folder has been synced.
     pub fn finish(mut self) -> Result<Vec<Run>, Error> {
-        self.end_file()?;
-        if !self.runs.is_empty() {
-            patiently(|| fs::File::open(&self.folder.path))?.sync_all()?;
-        }
-        Ok(self.runs)
+        self.end_file().map(|()| self.runs)
     }
 
     /// Of the keys and values in the unfinished file.

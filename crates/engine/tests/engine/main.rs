@@ -5,3 +5,4 @@ mod damage;
 mod disks;
 mod ledger;
 mod readers;
+mod rewrites;

@@ -70,8 +70,71 @@ fn a_cached_range_follows_every_change_and_old_snapshots_see_none() {
             let (snapshot, model) = &copies[copies.len() - 1 - age];
             let prefix = &[1, random.u8(..RANGES), random.u8(..3)][..random.usize(2..=3)];
             assert_scan_agrees(snapshot, model, prefix, random.usize(1..60));
+            let key = [1, random.u8(..RANGES), random.u8(..3), random.u8(..6)];
+            assert_eq!(snapshot.get(space(1), &key).unwrap().as_ref(), model.get(&key[..]));
         }
     }
+}
+
+#[test]
+fn a_cached_range_needs_no_file_whatever_has_been_flushed_and_merged_since() {
+    let folder = tempfile::tempdir().unwrap();
+    let options = Options { cache_bytes: 8 << 20, file_bytes: 2 << 10, ..SMALL };
+    let (engine, mut model) = (Engine::open(folder.path(), options).unwrap(), Model::new());
+    for round in 0..5 {
+        let mut batch = Batch::default();
+        for key in (round..200).step_by(1 + 7 * usize::from(round)).map(|it| vec![1, 1, it]) {
+            batch.set(space(1), &key, Some(&[round; 50]));
+            model.insert(key, vec![round; 50]);
+        }
+        engine.flush(&mut batch).unwrap();
+        while engine.purge().unwrap() {}
+        if round == 0 {
+            assert!(engine.snapshot().shard_count() > 3);
+            assert_scan_agrees(&engine.snapshot(), &model, &[1, 1], 999);
+        }
+    }
+    for file in folder.path().join("tables").read_dir().unwrap() {
+        std::fs::write(file.unwrap().path(), b"").unwrap();
+    }
+    assert_scan_agrees(&engine.snapshot(), &model, &[1, 1], 999);
+    assert_eq!(engine.snapshot().get(space(1), &[1, 1, 4]).unwrap().unwrap(), [4; 50]);
+}
+
+/// Every flush sets the first key, and one of every range, to its number.
+#[test]
+fn readers_that_race_with_flushes_in_a_small_cache_see_exactly_their_snapshots() {
+    const ROWS: u8 = 20;
+    let folder = tempfile::tempdir().unwrap();
+    let engine = Engine::open(folder.path(), Options { cache_bytes: 48 << 10, ..SMALL }).unwrap();
+    let entries = |number: u8| {
+        let of = move |range| (vec![1, range, number % ROWS], vec![number; 200]);
+        (0..RANGES).map(of).chain([(vec![0], vec![number])])
+    };
+    let flush = |number| {
+        let mut batch = Batch::default();
+        entries(number).for_each(|(key, value)| batch.set(space(1), &key, Some(&value)));
+        engine.flush(&mut batch).unwrap();
+        ledger::compact(&engine).unwrap();
+    };
+    flush(0);
+    std::thread::scope(|scope| {
+        let flusher = std::sync::Arc::new(scope.spawn(|| (1..=150).for_each(flush)));
+        for (mut random, flusher) in (0..3).map(|seed| (Rng::with_seed(seed), flusher.clone())) {
+            let engine = &engine;
+            scope.spawn(move || {
+                while !flusher.is_finished() {
+                    let snapshot = engine.snapshot();
+                    let last = snapshot.get(space(1), &[0]).unwrap().unwrap()[0];
+                    let model =
+                        Model::from_iter((last.saturating_sub(ROWS)..=last).flat_map(entries));
+                    for _ in 0..random.usize(..40) {
+                        assert_scan_agrees(&snapshot, &model, &[1, random.u8(..RANGES)], 999);
+                    }
+                }
+            });
+        }
+    });
 }
 
 #[test]

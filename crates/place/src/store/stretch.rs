@@ -35,6 +35,19 @@ impl Stretch {
         self.ends.clear();
     }
 
+    /// Becomes a copy that has little spare room. It keeps its memory if that is of about the right size.
+    pub fn copy_from(&mut self, other: &Stretch) {
+        fn copy<T: Copy>(into: &mut Vec<T>, from: &[T]) {
+            if !(from.len()..=from.len() + from.len() / 8).contains(&into.capacity()) {
+                *into = Vec::with_capacity(from.len() + from.len() / 64);
+            }
+            into.clear();
+            into.extend_from_slice(from);
+        }
+        copy(&mut self.bytes, &other.bytes);
+        copy(&mut self.ends, &other.ends);
+    }
+
     /// Of its keys and values.
     pub fn size_bytes(&self) -> usize {
         self.bytes.len()
@@ -62,6 +75,12 @@ impl Stretch {
     #[inline]
     fn value(&self, at: usize) -> &[u8] {
         &self.bytes[self.ends[at][0] as usize..self.ends[at][1] as usize]
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<&[u8]> {
+        let mut rest = 0..self.len();
+        let at = self.cut_at(&mut rest, key).end;
+        (at < rest.start).then(|| self.value(at))
     }
 
     /// Takes from `entries` those up to this key, and gives those before it. The key is most often the first.

@@ -197,7 +197,12 @@ impl Page {
         self.gauge("process_start_time_seconds", "When it started, since 1970.", started);
         self.gauge("process_resident_memory_bytes", "Resident memory.", used.memory_bytes as f64);
         self.counter("waypoint_sent_bytes_total", "Sent to other nodes.", used.wire_bytes as f64);
-        self.counter("waypoint_written_bytes_total", "Written to the log.", used.disk_bytes as f64);
+        let written_bytes = used.disk_bytes as f64;
+        self.counter(
+            "waypoint_written_bytes_total",
+            "Written to the log and the store.",
+            written_bytes,
+        );
         let help = "Writing one batch to the log, and syncing it.";
         self.histogram("waypoint_sync_duration_seconds", help, &node.sync_times());
 

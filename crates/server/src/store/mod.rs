@@ -4,11 +4,13 @@
 //! |---|---|
 //! | `bases` | what places read, and how they let go of old files |
 //! | `failure` | stopping the node when a read or a checksum fails |
+//! | `room` | when to spend time on saving room |
 //! | `threads` | flushing and compacting in the background |
 //! | `upkeep` | giving disk space back, and checking cold files |
 
 mod bases;
 mod failure;
+mod room;
 #[cfg(test)]
 mod tests;
 mod threads;
@@ -34,8 +36,6 @@ const FILES_PER_DISK_MIN: u64 = 128;
 const FILE_BYTES_MIN: u64 = 1 << 20;
 /// A flush leaves this much for the log, which would otherwise find the disk full for a moment.
 const SPARED_BYTES: u64 = 1 << 20;
-/// With less room than this, the engine compresses harder.
-const FREE_PER_STORED_BYTE: u64 = 4;
 /// A store of more than this share of the memory cannot count on staying in the page cache.
 const CROWDED_DIVISOR: u64 = 4;
 
@@ -89,7 +89,7 @@ impl DiskStore {
     /// Returns whether readers still hold old files.
     fn note_change(&self) -> bool {
         let are_some_held = self.bases.refresh();
-        self.engine.set_thrifty(self.free_bytes() < FREE_PER_STORED_BYTE * self.disk_bytes());
+        self.engine.set_thrifty(self.free_bytes() < room::thrifty_below(self.disk_bytes()));
         self.engine.set_crowded(self.disk_bytes() > self.memory_bytes / CROWDED_DIVISOR);
         self.meters.measure_store(self.disk_bytes(), self.engine.written_bytes());
         are_some_held

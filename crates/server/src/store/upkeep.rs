@@ -1,6 +1,6 @@
 //! What the store needs apart from flushes and compactions.
 //!
-//! - Once the store takes much of its disk, it is *trimmed*: the shards with most garbage are rewritten before they are due.
+//! - Once room is short, the store is *trimmed*: shards that have much garbage, or are loosely compressed, are rewritten.
 //! - A *purge* rewrites every file that has garbage. Compactions go by how much has been written, and so would
 //!   never give back the space of a large row that a small deletion has freed.
 //! - A *reserve* file holds the room for that. Otherwise a disk that others have filled could not be emptied.
@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::DiskStore;
+use super::room::short_below;
 use crate::full_start::RESERVE_FILE;
 
 /// How often to look again whether readers have let go of old files.
@@ -28,8 +29,6 @@ const GARBAGE_BYTES_MIN: u64 = 1 << 20;
 /// each flush is followed by another for this long, which costs next to nothing.
 const SMALL_BYTES_MAX: u64 = 2 << 20;
 const AFTERMATH: Duration = Duration::from_secs(15);
-/// With less free space than this, the store is trimmed.
-const FREE_PER_STORED_BYTE_MIN: u64 = 2;
 /// With more free space than this, mere growth is not worth a purge.
 const TIGHT_BYTES_MAX: u64 = 1 << 30;
 
@@ -97,6 +96,7 @@ impl Upkeep {
                         self.purge();
                         self.keep_reserve();
                     }
+                    self.trim();
                 }
                 Err(RecvTimeoutError::Disconnected) => return,
             }
@@ -137,11 +137,10 @@ impl Upkeep {
 
     /// The last of the room is left to the log and to purges. Flushes go on making garbage, so it stops in time for a scrub.
     fn trim(&self) {
-        let store = &self.store;
+        let (store, began) = (&self.store, Instant::now());
         let needed_bytes = store.compaction_bytes() + UNRESERVED_BYTES_MIN;
-        while (needed_bytes..FREE_PER_STORED_BYTE_MIN * store.disk_bytes())
-            .contains(&store.free_bytes())
-            && self.flushed_at.elapsed() < SCRUB_INTERVAL
+        while (needed_bytes..short_below(store.disk_bytes())).contains(&store.free_bytes())
+            && began.elapsed() < SCRUB_INTERVAL
             && let Ok(true) = store.unless_full(store.engine.trim())
         {
             store.note_change();
