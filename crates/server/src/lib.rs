@@ -83,6 +83,7 @@ pub mod transport;
 mod uptimes;
 mod usage;
 mod watermark;
+mod x;
 
 pub use error::ServeError;
 pub use http::budgets::top_level_budget;

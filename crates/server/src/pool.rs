@@ -27,7 +27,26 @@ use std::time::{Duration, Instant};
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use waypoint_place::{Moment, Name, OwnerCounts, Urgency};
 
-use crate::process;
+use crate::{process, x};
+use std::sync::atomic::{AtomicI32, AtomicU64, AtomicUsize};
+const NONE: usize = usize::MAX;
+struct Me { woken: Condvar, tid: AtomicI32, seat: AtomicUsize, bound: AtomicUsize }
+impl Me {
+    fn sit(&self, seat: usize) {
+        if seat != NONE { x::SEATS[seat].fetch_add(1, Relaxed); }
+        self.seat.store(seat, Relaxed);
+    }
+    fn rise(&self) -> usize {
+        let seat = self.seat.swap(NONE, Relaxed);
+        if seat != NONE { x::SEATS[seat].fetch_sub(1, Relaxed); }
+        seat
+    }
+    fn bind(&self, seat: usize) {
+        if self.bound.swap(seat, Relaxed) != seat {
+            x::bind(self.tid.load(Relaxed), if seat == NONE { &x::CORES } else { &x::CORES[seat..=seat] });
+        }
+    }
+}
 
 /// How long a thread waits for more work before it ends.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
@@ -41,6 +60,7 @@ type Task = Box<dyn FnOnce() + Send>;
 thread_local! {
     /// The pool that this thread works for.
     static EMPLOYER: OnceCell<Pool> = const { OnceCell::new() };
+    static ME: OnceCell<Arc<Me>> = const { OnceCell::new() };
     static IS_URGENT: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -67,6 +87,7 @@ struct Shared {
     state: Mutex<State>,
     /// Notified when a task ends or blocks.
     has_room: Condvar,
+    pushes: AtomicU64,
 }
 
 #[derive(Default)]
@@ -81,7 +102,7 @@ struct State {
     blocked: usize,
     threads: usize,
     /// How to wake each idle thread, in the order in which they became idle.
-    idle: Vec<Arc<Condvar>>,
+    idle: Vec<Arc<Me>>,
     /// The threads that have been started or woken, and have yet to look for a task.
     waking: usize,
     limits: OwnerCounts,
@@ -153,9 +174,18 @@ impl Pool {
                 threads,
                 niceness,
                 state: Mutex::default(),
-                has_room: Condvar::new(),
+                has_room: Condvar::new(), pushes: AtomicU64::new(0),
             }),
         }
+    }
+
+    pub fn probe(&self) {
+        let shared = self.shared.clone();
+        let _ = x::PROBE.set(Box::new(move || {
+            let s = shared.state.lock();
+            let queued: usize = s.tenants.values().map(Tenant::waiting_count).sum();
+            [s.running + s.running_urgent, s.blocked, queued, s.urgent.len(), usize::from(queued + s.urgent.len() == 0)]
+        }));
     }
 
     /// Runs an urgent task.
@@ -177,27 +207,40 @@ impl Pool {
     /// Sets how many tasks each of these owners may run at once. Those that have started go on.
     pub fn limit(&self, limits: OwnerCounts) {
         self.shared.state.lock().limits = limits;
-        (0..self.shared.threads.common).for_each(|_| self.wake_thread(self.shared.state.lock()));
+        (0..self.shared.threads().common).for_each(|_| self.wake_thread(self.shared.state.lock()));
     }
 
     /// Unless a thread is already on its way for each task that may start.
     fn wake_thread(&self, mut state: MutexGuard<'_, State>) {
+        self.shared.pushes.fetch_add(1, Relaxed);
         if state.waking >= self.shared.tasks_that_may_start(&state) {
             return;
         }
-        if let Some(idle) = state.idle.pop() {
+        let Threads { common, spare, reserved, substitutes } = self.shared.threads();
+        let is_full = state.threads >= common + spare + reserved + substitutes;
+        let by_mask = self.shared.is_main() && x::get(&x::BIND) == 4;
+        let seat = if self.shared.has_seats() && !by_mask { x::free_seat() } else { NONE };
+        let at = state.idle.iter().rposition(|it| it.bound.load(Relaxed) == seat)
+            .or_else(|| state.idle.iter().rposition(|it| it.bound.load(Relaxed) == NONE))
+            .or_else(|| if seat == NONE { state.idle.len().checked_sub(1) } else { (!state.idle.is_empty() && is_full).then_some(0) });
+        if let Some(at) = at {
+            let idle = state.idle.remove(at);
             state.waking += 1;
+            idle.sit(seat);
+            if self.shared.is_main() { x::WAKES.fetch_add(1, Relaxed); }
             drop(state);
-            idle.notify_one();
+            if by_mask { x::bind(idle.tid.load(Relaxed), &x::free_cores()); idle.bound.store(NONE - 1, Relaxed); } else { idle.bind(seat); }
+            idle.woken.notify_one();
             return;
         }
-        let Threads { common, spare, reserved, substitutes } = self.shared.threads;
-        if state.threads == common + spare + reserved + substitutes {
+        if is_full {
             return;
         }
+        let me = Arc::new(Me { woken: Condvar::new(), tid: AtomicI32::new(0), seat: AtomicUsize::new(NONE), bound: AtomicUsize::new(NONE) });
+        me.sit(seat);
 
         let shared = Arc::clone(&self.shared);
-        match process::spawn_critical(shared.name, move || shared.work()) {
+        match process::spawn_critical(shared.name, move || shared.work(me)) {
             Ok(_) => (state.threads, state.waking) = (state.threads + 1, state.waking + 1),
             Err(error) if state.threads == 0 => {
                 process::halt(format_args!("cannot start a thread: {error}"))
@@ -216,10 +259,20 @@ pub fn blocking(wait: &mut dyn FnMut()) {
         let Some(pool) = pool.get() else { return wait() };
         let mut state = pool.shared.state.lock();
         state.blocked += 1;
+        let me = ME.with(|it| it.get().unwrap().clone());
+        let seat = me.rise();
         pool.wake_thread(state);
         pool.shared.has_room.notify_one();
+        if x::get(&x::B) == 1 && seat != NONE { me.bind(seat) }
+        let began = Instant::now();
         wait();
-        let (mut state, common) = (pool.shared.state.lock(), pool.shared.threads.common);
+        let seat = if seat != NONE && x::get(&x::BIND) >= 3 { x::here() } else { seat };
+        me.sit(seat);
+        if pool.shared.is_main() {
+            x::BLOCKS.fetch_add(1, Relaxed);
+            x::BLOCK_US.fetch_add(began.elapsed().as_micros() as u64, Relaxed);
+        }
+        let (mut state, common) = (pool.shared.state.lock(), pool.shared.threads().common);
         let is_overfull = |it: &mut State| {
             !IS_URGENT.get() && it.running.saturating_sub(it.blocked) >= 2 * common - 1
         };
@@ -229,12 +282,48 @@ pub fn blocking(wait: &mut dyn FnMut()) {
 }
 
 impl Shared {
-    fn work(self: Arc<Self>) {
+    fn is_main(&self) -> bool { self.name == "worker" }
+    fn has_seats(&self) -> bool {
+        if self.is_main() { x::get(&x::BIND) > 0 } else { matches!(self.name, "compact" | "flush") && x::get(&x::BGSEAT) > 0 }
+    }
+    fn threads(&self) -> Threads {
+        let mut it = self.threads;
+        if self.is_main() {
+            if x::get(&x::SLOTS) > 0 { it.common = x::get(&x::SLOTS) as usize }
+            if x::get(&x::SUBS) >= 0 { it.substitutes = x::get(&x::SUBS) as usize }
+            it.reserved = x::get(&x::RES) as usize;
+        }
+        it
+    }
+
+    fn work(self: Arc<Self>, woken: Arc<Me>) {
+        woken.tid.store(x::tid(), Relaxed);
+        ME.with(|it| _ = it.set(woken.clone()));
+        x::bind(0, &x::CORES);
+        woken.bind(woken.seat.load(Relaxed));
+        let mut generation = 0;
         EMPLOYER.with(|it| _ = it.set(Pool { shared: Arc::clone(&self) }));
         process::lower_thread_priority(self.niceness);
-        let woken = Arc::new(Condvar::new());
         let mut finished = None;
         while let Some((tenant, task)) = self.next_task(&woken, finished) {
+            if generation != x::GENERATION.load(Relaxed) {
+                generation = x::GENERATION.load(Relaxed);
+                x::apply(self.name, 0);
+                if self.has_seats() && woken.seat.load(Relaxed) == NONE { woken.sit(x::free_seat()) }
+                if !self.has_seats() { woken.rise(); }
+                if self.has_seats() { woken.bound.store(NONE, Relaxed); }
+                woken.bind(woken.seat.load(Relaxed));
+            }
+            let is_loose = self.is_main() && x::get(&x::BIND) >= 3;
+            if is_loose && woken.seat.load(Relaxed) != x::here() { woken.rise(); woken.sit(x::here()) }
+            let seat = woken.seat.load(Relaxed);
+            if seat != NONE && x::SEATS[seat].load(Relaxed) > 1 && x::SEATS[x::free_seat()].load(Relaxed) == 0 {
+                woken.rise();
+                let seat = x::free_seat();
+                woken.sit(seat);
+                woken.bind(seat);
+            }
+            if x::get(&x::BIND) >= 2 { woken.bind(NONE) }
             let began = Instant::now();
             IS_URGENT.set(tenant.is_none());
             task();
@@ -243,23 +332,23 @@ impl Shared {
     }
 
     fn common_threads(&self, state: &State) -> usize {
-        self.threads.common + state.blocked.min(self.threads.substitutes)
+        self.threads().common + state.blocked.min(self.threads().substitutes)
     }
 
     fn is_full(&self, state: &State) -> bool {
-        let Threads { spare, reserved, .. } = self.threads;
+        let Threads { spare, reserved, .. } = self.threads();
         state.running + state.running_urgent >= self.common_threads(state) + spare + reserved
     }
 
     /// Tasks that were blocked may overfill the pool, but cannot take the reserved threads.
     fn may_start_urgent(&self, state: &State) -> bool {
         !state.urgent.is_empty()
-            && (state.running_urgent < self.threads.reserved || !self.is_full(state))
+            && (state.running_urgent < self.threads().reserved || !self.is_full(state))
     }
 
     /// This may count too many if several tenants are waiting, but never too few.
     fn tasks_that_may_start(&self, state: &State) -> usize {
-        let Threads { spare, reserved, .. } = self.threads;
+        let Threads { spare, reserved, .. } = self.threads();
         let for_tenants = self.common_threads(state) + spare;
         let free = (for_tenants + reserved).saturating_sub(state.running + state.running_urgent);
         let urgent =
@@ -279,14 +368,14 @@ impl Shared {
         let waiting = state.tenants.iter().filter(|(_, it)| it.is_waiting());
         let waiting = waiting.filter(|(name, _)| state.is_within_limit(name));
         let (name, tenant) = waiting.min_by_key(|(_, it)| (it.running, it.served))?;
-        let spare = if tenant.running == 0 { self.threads.spare } else { 0 };
+        let spare = if tenant.running == 0 { self.threads().spare } else { 0 };
         (state.running < self.common_threads(state) + spare && !self.is_full(state))
             .then(|| name.clone())
     }
 
     fn next_task(
         &self,
-        woken: &Arc<Condvar>,
+        woken: &Arc<Me>,
         finished: Option<(Option<Name>, Duration)>,
     ) -> Option<(Option<Name>, Task)> {
         let mut state = self.state.lock();
@@ -304,6 +393,7 @@ impl Shared {
             state.waking -= 1;
         }
         let mut has_timed_out = false;
+        let mut spin_until = None;
         loop {
             if self.may_start_urgent(&state) {
                 state.running_urgent += 1;
@@ -315,12 +405,25 @@ impl Shared {
                 tenant.running += 1;
                 return Some((Some(name), tenant.pop()?));
             }
+            let spin = x::get(&x::SPIN);
+            let is_alone = |seat: usize| seat == NONE || x::SEATS[seat].load(Relaxed) == 1;
+            if self.is_main() && spin > 0 && state.running + state.running_urgent + state.waking < self.common_threads(&state) && is_alone(woken.seat.load(Relaxed)) {
+                let until = *spin_until.get_or_insert_with(|| Instant::now() + Duration::from_micros(spin as u64));
+                if Instant::now() < until {
+                    state.waking += 1;
+                    let seen = self.pushes.load(Relaxed);
+                    MutexGuard::unlocked(&mut state, || while self.pushes.load(Relaxed) == seen && Instant::now() < until { std::hint::spin_loop() });
+                    state.waking -= 1;
+                    continue;
+                }
+            }
+            woken.rise();
             if has_timed_out {
                 state.threads -= 1;
                 return None;
             }
             state.idle.push(Arc::clone(woken));
-            has_timed_out = woken.wait_for(&mut state, MAX_IDLE_TIME).timed_out();
+            has_timed_out = woken.woken.wait_for(&mut state, MAX_IDLE_TIME).timed_out();
             match state.idle.iter().position(|idle| Arc::ptr_eq(idle, woken)) {
                 Some(position) => _ = state.idle.remove(position),
                 None => state.waking -= 1,

@@ -65,6 +65,7 @@ pub fn serve(
 ) -> Result<(), ServeError> {
     process::raise_open_file_limit();
     process::prefer_quick_wakeups();
+    crate::x::start();
     let cluster = Cluster::open(cluster_directory)?;
     let id = cluster.find_node(name)?;
     let configuration = Configuration::read(cluster_directory)?;

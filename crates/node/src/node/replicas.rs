@@ -21,6 +21,8 @@ const CLOGGED_FRACTION: u64 = 3;
 const BACKLOG_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Node {
+    pub fn x_figures(&self) -> (u64, u64) { (self.counters.hops, self.scheduler.load().agents_under_way as u64) }
+
     /// What the host must store now and then, for [`Settings::uptimes`](crate::Settings::uptimes).
     pub fn uptimes(&self) -> Option<&Arc<waypoint_place::Uptimes>> {
         self.uptimes.known.as_ref()

@@ -466,7 +466,7 @@ impl Scheduler {
         if replica_threads <= 1 || is_small {
             return Some(self.make_batch(&view, batch_cost_max));
         }
-        let count = (cost / batch_cost_min).clamp(1, replica_threads - self.running.len());
+        let count = (cost / batch_cost_min).clamp(1, replica_threads.saturating_sub(self.running.len()).max(1));
         let share = cost.div_ceil(count).min(batch_cost_max);
         let batches = std::iter::from_fn(|| {
             let batch = self.can_start_batch().then(|| self.make_batch(&view, share))?;
