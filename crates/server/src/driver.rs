@@ -38,6 +38,8 @@ use crate::serve::nodes_on_host;
 use crate::set_aside::set_aside;
 use crate::store::StoreThreads;
 use crate::transport::{Event, Transport};
+use crate::x;
+use std::sync::atomic::Ordering::Relaxed;
 use crate::uptimes::UptimeWriter;
 use crate::usage::{ResidentMeter, process_cpu_time};
 
@@ -128,6 +130,7 @@ impl Workers {
     }
 
     fn run_batch(&self, batch: ReplicaBatch, inbox: Arc<Inbox>) {
+        x::BATCHES.fetch_add(1, Relaxed);
         self.main.run(move || {
             batch.run();
             inbox.push(Input::BatchDone(batch));
@@ -136,8 +139,9 @@ impl Workers {
 
     fn run(&self, job: Job, inbox: Arc<Inbox>) {
         if job.is_read() {
-            return self.reads.run(move || inbox.push(Input::JobDone(job.run())));
+            return (if x::get(&x::READS) == 1 { &self.main } else { &self.reads }).run(move || inbox.push(Input::JobDone(job.run())));
         }
+        x::JOBS.fetch_add(1, Relaxed);
         let (supervisor, handed_in) = (self.supervisor, Arc::clone(&self.handed_in));
         if job.owners_work().is_some_and(|(launch, _)| supervisor.is_isolated(launch)) {
             let run = move || handed_in.run(|| supervisor.run_isolated(job), inbox);
@@ -152,6 +156,7 @@ impl Workers {
     }
 }
 
+thread_local! { static BEGUN: std::cell::RefCell<HashMap<RequestId, (Instant, usize)>> = Default::default(); }
 fn halt_if_stale(kept: std::io::Result<()>) {
     if let Err(error) = kept {
         process::halt_for_good(format_args!(
@@ -236,12 +241,29 @@ impl Driver {
     pub fn run(mut self) {
         let mut batch = Vec::new();
         let (mut held, mut resident) = (HeldWork::default(), ResidentMeter::default());
+        self.workers.main.probe();
+        let (mut generation, mut original) = (0, None);
         loop {
             let began = self.clock.now();
+            let (hops, agents) = self.node.x_figures();
+            x::HOPS.store(hops, Relaxed);
+            x::AGENTS.store(agents, Relaxed);
+            x::ROUNDS.fetch_add(1, Relaxed);
+            x::COMMIT_US.store(self.node.commit_time().as_micros() as u64, Relaxed);
+            if generation != x::GENERATION.load(Relaxed) {
+                generation = x::GENERATION.load(Relaxed);
+                self.node.handle_less_memory(|mut s| {
+                    let o = *original.get_or_insert((s.batch_cost_min, s.agents_under_way_min, s.replica_threads));
+                    let or = |k, d| if x::get(k) > 0 { x::get(k) as usize } else { d };
+                    (s.batch_cost_min, s.agents_under_way_min, s.replica_threads) = (or(&x::COST, o.0), or(&x::ADMIT, o.1), or(&x::RT, o.2));
+                    s
+                });
+            }
             if self.log.progress.take() {
                 self.node.handle_disk_progress(began);
             }
             self.cpu.poll().into_iter().for_each(|it| self.node.handle_cpu_use(it));
+            self.cpu.poll_seats().into_iter().for_each(|it| self.workers.main.spread_over(it));
             resident.poll().into_iter().for_each(|it| self.node.handle_resident_bytes(it));
             if self.memory.has_changed(|| nodes_on_host(self.node.map(), self.handle.id())) {
                 self.node.handle_less_memory(|settings| self.memory.divide(settings));
@@ -332,6 +354,11 @@ impl Driver {
             Input::SetAside(place) => self.node.handle_set_aside(now, place),
             Input::Request { id, request, responder } => {
                 self.responders.insert(id, responder);
+                if let waypoint_node::Request::Command { command, .. } = &request {
+                    if command.reads_table() || matches!(command, waypoint_place::Command::Table { .. }) {
+                        BEGUN.with_borrow_mut(|it| it.insert(id, (Instant::now(), !command.reads_table() as usize)));
+                    }
+                }
                 self.node.handle_request(now, id, request);
             }
             Input::CancelRequest(id) => {
@@ -410,6 +437,9 @@ impl Driver {
                 Output::Job(job) => self.workers.run(job, Arc::clone(&self.inbox)),
                 Output::Flush(flush) => self.store.flush(flush, Arc::clone(&self.inbox)),
                 Output::Respond { id, response } => {
+                    if let Some((at, kind)) = BEGUN.with_borrow_mut(|it| it.remove(&id)) {
+                        x::TIMES.lock()[kind].push(at.elapsed().as_micros() as u32);
+                    }
                     if let Some(responder) = self.responders.remove(&id) {
                         // The caller may have given up a moment ago.
                         let _ = responder.send(response);

@@ -42,6 +42,7 @@
 //!   `place/src/common/backstop.rs` is the interface.
 //! - `keepalive.rs`: Pings the neighbours from another thread while the node's thread applies a very large record.
 //! - `cpu.rs`: Measures the CPU that the node uses and has to spare, for balancing leadership.
+//! - `seats.rs`, `cores.rs`: While a busy node has its machine to itself, its running workers keep to different cores.
 //! - `pace.rs`, `pings.rs`: A busy node batches its inputs, to save CPU. An idle one wakes seldom.
 //! - `crates/server/console/`: The web console (`docs/console.md`): plain ES modules and CSS, which `http/console.rs`
 //!   builds into the binary. `main.js` chooses a page, `feed.js` polls the API, and `dom.js` draws.
@@ -51,6 +52,7 @@ mod backstop;
 mod bookmark;
 mod clock;
 mod configuration;
+mod cores;
 mod cpu;
 mod damage;
 mod damaged_data;
@@ -74,6 +76,7 @@ mod pings;
 mod pool;
 mod process;
 mod recovery;
+mod seats;
 mod serve;
 mod set_aside;
 mod side_thread;
@@ -83,6 +86,7 @@ pub mod transport;
 mod uptimes;
 mod usage;
 mod watermark;
+mod x;
 
 pub use error::ServeError;
 pub use http::budgets::top_level_budget;

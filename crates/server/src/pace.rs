@@ -94,6 +94,10 @@ impl Pace {
     /// passed. A deadline in the future does not shorten the pause, because a busy node has a timer
     /// for nearly every millisecond. Such a timer may therefore fire one round late.
     pub fn pause(&self, now: Instant, deadline: Option<Instant>) -> Duration {
+        let forced = crate::x::get(&crate::x::ROUND);
+        if forced != 0 {
+            return (self.round_began_at + Duration::from_micros(forced.max(0) as u64)).saturating_duration_since(now);
+        }
         let may_pause = self.is_busy && deadline.is_none_or(|deadline| deadline > now);
         let round =
             if self.has_many_senders { self.busy_round } else { BUSY_ROUND_WITH_FEW_SENDERS };

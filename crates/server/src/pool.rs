@@ -17,17 +17,24 @@
 //! for a core, and one that then finds nothing to do has only been in the way (journal/decisions/940-idle-cores.md).
 //! The thread that became idle last is woken first. Its core's caches are the most likely to be still
 //! warm, and the threads that are not needed can end.
+//!
+//! A pool may keep its running threads on different cores (`seats.rs`).
 
 use std::cell::{Cell, OnceCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool,
+    Ordering::{Acquire, Relaxed, Release},
+};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use waypoint_place::{Moment, Name, OwnerCounts, Urgency};
 
-use crate::process;
+use crate::cores::{self, Core, Thread};
+use crate::{process, x};
+use crate::seats::Seats;
 
 /// How long a thread waits for more work before it ends.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
@@ -41,6 +48,7 @@ type Task = Box<dyn FnOnce() + Send>;
 thread_local! {
     /// The pool that this thread works for.
     static EMPLOYER: OnceCell<Pool> = const { OnceCell::new() };
+    static SEAT: Cell<Option<Core>> = const { Cell::new(None) };
     static IS_URGENT: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -80,11 +88,35 @@ struct State {
     /// Of both kinds.
     blocked: usize,
     threads: usize,
-    /// How to wake each idle thread, in the order in which they became idle.
-    idle: Vec<Arc<Condvar>>,
+    /// In the order in which they became idle.
+    idle: Vec<Arc<Worker>>,
+    seats: Seats,
     /// The threads that have been started or woken, and have yet to look for a task.
     waking: usize,
     limits: OwnerCounts,
+}
+
+/// One of the pool's threads.
+struct Worker {
+    thread: Thread,
+    woken: Condvar,
+    /// Set once the thread has been kept to some cores.
+    is_confined: AtomicBool,
+}
+
+impl Worker {
+    fn confine(&self, cores: &[Core]) {
+        if !cores.is_empty() {
+            self.thread.confine(cores);
+            self.is_confined.store(true, Release);
+        }
+    }
+
+    fn release(&self) {
+        if self.is_confined.swap(false, Acquire) {
+            self.thread.release();
+        }
+    }
 }
 
 impl State {
@@ -158,6 +190,15 @@ impl Pool {
         }
     }
 
+    pub fn probe(&self) {
+        let shared = self.shared.clone();
+        let _ = x::PROBE.set(Box::new(move || {
+            let s = shared.state.lock();
+            let queued: usize = s.tenants.values().map(Tenant::waiting_count).sum();
+            [s.running + s.running_urgent, s.blocked, queued, s.urgent.len(), usize::from(queued + s.urgent.len() == 0)]
+        }));
+    }
+
     /// Runs an urgent task.
     pub fn run(&self, task: impl FnOnce() + Send + 'static) {
         let task = Box::new(task);
@@ -177,7 +218,12 @@ impl Pool {
     /// Sets how many tasks each of these owners may run at once. Those that have started go on.
     pub fn limit(&self, limits: OwnerCounts) {
         self.shared.state.lock().limits = limits;
-        (0..self.shared.threads.common).for_each(|_| self.wake_thread(self.shared.state.lock()));
+        (0..self.shared.threads().common).for_each(|_| self.wake_thread(self.shared.state.lock()));
+    }
+
+    /// Keeps the running threads on different ones of these cores. With none, Linux alone places them.
+    pub fn spread_over(&self, cores: Vec<Core>) {
+        self.shared.state.lock().seats.set(cores);
     }
 
     /// Unless a thread is already on its way for each task that may start.
@@ -187,12 +233,17 @@ impl Pool {
         }
         if let Some(idle) = state.idle.pop() {
             state.waking += 1;
+            let mut seats = if x::get(&x::BIND) > 0 { state.seats.emptiest() } else { Vec::new() };
+            if x::get(&x::A) == 1 && seats.len() > 1 && EMPLOYER.with(|it| it.get().is_none()) { let here = cores::current(); seats.retain(|it| *it != here) }
+            if x::get(&x::A) == 2 && seats.len() > 2 { seats.drain(..seats.len() / 2); }
+            if self.shared.name == "worker" { x::WAKES.fetch_add(1, Relaxed); }
             drop(state);
-            idle.notify_one();
+            idle.confine(&seats);
+            idle.woken.notify_one();
             return;
         }
-        let Threads { common, spare, reserved, substitutes } = self.shared.threads;
-        if state.threads == common + spare + reserved + substitutes {
+        let Threads { common, spare, reserved, substitutes } = self.shared.threads();
+        if state.threads >= common + spare + reserved + substitutes {
             return;
         }
 
@@ -208,6 +259,15 @@ impl Pool {
     }
 }
 
+/// Takes a seat for the calling thread's next task, and moves there.
+fn sit_down(worker: &Worker, mut state: MutexGuard<'_, State>) {
+    let here = cores::current();
+    let better = (x::get(&x::BIND) == 4 && state.seats.is_worth_leaving(here)).then(|| state.seats.emptiest().pop()).flatten();
+    SEAT.set(state.seats.take(better.unwrap_or(here)));
+    drop(state);
+    worker.confine(better.as_slice());
+}
+
 /// Runs a wait for the disk. If this thread works for a pool, another task may start meanwhile.
 ///
 /// A running task may take far more memory than a blocked one holds. So if many come back together, only some go on at once.
@@ -216,50 +276,71 @@ pub fn blocking(wait: &mut dyn FnMut()) {
         let Some(pool) = pool.get() else { return wait() };
         let mut state = pool.shared.state.lock();
         state.blocked += 1;
+        state.seats.leave(SEAT.take());
         pool.wake_thread(state);
         pool.shared.has_room.notify_one();
         wait();
-        let (mut state, common) = (pool.shared.state.lock(), pool.shared.threads.common);
+        let (mut state, common) = (pool.shared.state.lock(), pool.shared.threads().common);
         let is_overfull = |it: &mut State| {
             !IS_URGENT.get() && it.running.saturating_sub(it.blocked) >= 2 * common - 1
         };
         pool.shared.has_room.wait_while_for(&mut state, is_overfull, RESUMING_PATIENCE);
         state.blocked -= 1;
+        SEAT.set(state.seats.take(cores::current()));
     });
 }
 
 impl Shared {
+    fn threads(&self) -> Threads {
+        let mut it = self.threads;
+        if self.name == "worker" {
+            if x::get(&x::SLOTS) > 0 { it.common = x::get(&x::SLOTS) as usize }
+            if x::get(&x::SUBS) >= 0 { it.substitutes = x::get(&x::SUBS) as usize }
+            it.reserved = x::get(&x::RES) as usize;
+        }
+        it
+    }
+
     fn work(self: Arc<Self>) {
         EMPLOYER.with(|it| _ = it.set(Pool { shared: Arc::clone(&self) }));
-        process::lower_thread_priority(self.niceness);
-        let woken = Arc::new(Condvar::new());
+        x::apply(self.name, 0); x::bind(0, &x::CORES); if self.name != "worker" { x::apply(self.name, 0) }
+        let worker = Arc::new(Worker {
+            thread: Thread::current(),
+            woken: Condvar::new(),
+            is_confined: false.into(),
+        });
         let mut finished = None;
-        while let Some((tenant, task)) = self.next_task(&woken, finished) {
+        while let Some((tenant, task)) = self.next_task(&worker, finished) {
+            worker.release();
             let began = Instant::now();
             IS_URGENT.set(tenant.is_none());
             task();
             finished = Some((tenant, began.elapsed()));
         }
+        // Another thread may be about to confine this one, by a number that could next be given to any process.
+        while Arc::strong_count(&worker) > 1 {
+            std::thread::yield_now();
+        }
     }
 
     fn common_threads(&self, state: &State) -> usize {
-        self.threads.common + state.blocked.min(self.threads.substitutes)
+        self.threads().common + state.blocked.min(self.threads().substitutes)
     }
 
     fn is_full(&self, state: &State) -> bool {
-        let Threads { spare, reserved, .. } = self.threads;
+        let Threads { spare, reserved, .. } = self.threads();
         state.running + state.running_urgent >= self.common_threads(state) + spare + reserved
     }
 
     /// Tasks that were blocked may overfill the pool, but cannot take the reserved threads.
     fn may_start_urgent(&self, state: &State) -> bool {
         !state.urgent.is_empty()
-            && (state.running_urgent < self.threads.reserved || !self.is_full(state))
+            && (state.running_urgent < self.threads().reserved || !self.is_full(state))
     }
 
     /// This may count too many if several tenants are waiting, but never too few.
     fn tasks_that_may_start(&self, state: &State) -> usize {
-        let Threads { spare, reserved, .. } = self.threads;
+        let Threads { spare, reserved, .. } = self.threads();
         let for_tenants = self.common_threads(state) + spare;
         let free = (for_tenants + reserved).saturating_sub(state.running + state.running_urgent);
         let urgent =
@@ -268,6 +349,8 @@ impl Shared {
             Some(_) => state.tenants.values().map(Tenant::waiting_count).sum(),
             None => 0,
         };
+        let lazy = x::get(&x::B) as usize;
+        let waiting = if lazy > 0 && self.name == "worker" && state.running.saturating_sub(state.blocked) >= 2 { waiting / lazy } else { waiting };
         urgent
             + waiting
                 .min(for_tenants.saturating_sub(state.running))
@@ -279,17 +362,18 @@ impl Shared {
         let waiting = state.tenants.iter().filter(|(_, it)| it.is_waiting());
         let waiting = waiting.filter(|(name, _)| state.is_within_limit(name));
         let (name, tenant) = waiting.min_by_key(|(_, it)| (it.running, it.served))?;
-        let spare = if tenant.running == 0 { self.threads.spare } else { 0 };
+        let spare = if tenant.running == 0 { self.threads().spare } else { 0 };
         (state.running < self.common_threads(state) + spare && !self.is_full(state))
             .then(|| name.clone())
     }
 
     fn next_task(
         &self,
-        woken: &Arc<Condvar>,
+        worker: &Arc<Worker>,
         finished: Option<(Option<Name>, Duration)>,
     ) -> Option<(Option<Name>, Task)> {
         let mut state = self.state.lock();
+        state.seats.leave(SEAT.take());
         if let Some((None, _)) = finished {
             state.running_urgent -= 1;
         } else if let Some((Some(name), taken)) = finished {
@@ -307,21 +391,25 @@ impl Shared {
         loop {
             if self.may_start_urgent(&state) {
                 state.running_urgent += 1;
-                return Some((None, state.urgent.pop_front()?));
+                let task = state.urgent.pop_front()?;
+                sit_down(worker, state);
+                return Some((None, task));
             }
             if let Some(name) = self.next_to_start(&state) {
                 state.running += 1;
                 let tenant = state.tenants.get_mut(&name)?;
                 tenant.running += 1;
-                return Some((Some(name), tenant.pop()?));
+                let task = tenant.pop()?;
+                sit_down(worker, state);
+                return Some((Some(name), task));
             }
             if has_timed_out {
                 state.threads -= 1;
                 return None;
             }
-            state.idle.push(Arc::clone(woken));
-            has_timed_out = woken.wait_for(&mut state, MAX_IDLE_TIME).timed_out();
-            match state.idle.iter().position(|idle| Arc::ptr_eq(idle, woken)) {
+            state.idle.push(Arc::clone(worker));
+            has_timed_out = worker.woken.wait_for(&mut state, MAX_IDLE_TIME).timed_out();
+            match state.idle.iter().position(|idle| Arc::ptr_eq(idle, worker)) {
                 Some(position) => _ = state.idle.remove(position),
                 None => state.waking -= 1,
             }
@@ -420,6 +508,54 @@ mod tests {
             });
         }
         (0..24).for_each(|_| finished.recv_timeout(Duration::from_secs(60)).unwrap());
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_substitute_is_no_nicer_than_the_thread_that_started_it() {
+        let threads = Threads { common: 1, substitutes: 3, ..Threads::default() };
+        let (pool, (done, finished)) = (Pool::with_threads("test", threads, 1), mpsc::channel());
+        let (all_queued, all_blocked) = (Arc::new(Mutex::new(())), Arc::new(Barrier::new(4)));
+        let queueing = all_queued.lock();
+        for _ in 0..4 {
+            let (queued, blocked, done) = (all_queued.clone(), all_blocked.clone(), done.clone());
+            pool.run_for("ann".into(), Urgency::default(), move || {
+                drop(queued.lock());
+                blocking(&mut || _ = blocked.wait());
+                done.send(rustix::process::getpriority_process(None).unwrap()).unwrap();
+            });
+        }
+        drop(queueing);
+        let expected = (rustix::process::getpriority_process(None).unwrap() + 1).min(19);
+        assert_eq!(Vec::from_iter(finished.iter().take(4)), [expected; 4]);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn tasks_that_run_together_have_a_seat_each_and_may_still_use_any_core() {
+        let allowed = cores::allowed();
+        let seats = &allowed[..allowed.len().min(3)];
+        let threads = Threads { common: seats.len(), substitutes: 8, ..Threads::default() };
+        let (pool, (done, finished)) = (Pool::with_threads("test", threads, 0), mpsc::channel());
+        let together = Arc::new(Barrier::new(seats.len()));
+        pool.spread_over(seats.to_vec());
+        for _ in 0..20 {
+            for _ in seats {
+                let (together, done) = (Arc::clone(&together), done.clone());
+                pool.run_for("ann".into(), Urgency::default(), move || {
+                    together.wait();
+                    let (seat, cores) = (SEAT.get(), rustix::thread::sched_getaffinity(None));
+                    blocking(&mut || ());
+                    done.send((seat.unwrap(), cores.unwrap().count() as usize)).unwrap();
+                });
+            }
+            let taken = BTreeMap::from_iter(finished.iter().take(seats.len()));
+            assert_eq!(taken, seats.iter().map(|seat| (*seat, allowed.len())).collect());
+            while pool.shared.state.lock().running > 0 {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            assert_eq!(pool.shared.state.lock().seats.emptiest(), seats);
+        }
     }
 
     #[test]

@@ -21,6 +21,8 @@ const CLOGGED_FRACTION: u64 = 3;
 const BACKLOG_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Node {
+    pub fn x_figures(&self) -> (u64, u64) { (self.counters.hops, self.scheduler.load().agents_under_way as u64) }
+
     /// What the host must store now and then, for [`Settings::uptimes`](crate::Settings::uptimes).
     pub fn uptimes(&self) -> Option<&Arc<waypoint_place::Uptimes>> {
         self.uptimes.known.as_ref()
@@ -224,9 +226,7 @@ impl Node {
     /// node's thread, so it runs no agent, and is only for rare events such as a new map.
     pub(super) fn drain_replicas(&mut self) {
         self.recall_replicas();
-        self.scheduler.wake_those_with_inputs();
-        let view = Arc::new(View { turns_max: 0, ..self.view() });
-        let batch = self.scheduler.make_batch(&view, usize::MAX);
+        let batch = self.scheduler.drain(&Arc::new(View { turns_max: 0, ..self.view() }));
         self.finish_batch(batch);
     }
 

@@ -93,7 +93,7 @@ impl LogWriter {
     pub fn store(&self, number: WriteNumber, writes: Vec<Write>) {
         let mut batch = Batch::new(number, writes);
         let preparers =
-            self.preparers.as_ref().filter(|_| batch.size_bytes >= HANDED_OVER_BYTES_MIN);
+            self.preparers.as_ref().filter(|_| batch.size_bytes >= HANDED_OVER_BYTES_MIN && crate::x::get(&crate::x::PREP) == 1);
         batch.is_handed_over = preparers.is_some();
         let batch = Arc::new(batch);
         // The thread outlives this sender, or the process has aborted.
