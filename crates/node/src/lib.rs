@@ -46,6 +46,7 @@
 //! - `scheduler/`, `timers.rs`, `permits.rs`: Queues each replica's inputs, and divides the replicas that have work
 //!   among the threads. A replica needs a *permit* for costly work, such as a snapshot, so that only a few do it at
 //!   once.
+//! - `held_work.rs`: The packets and commands that a host holds back while the replicas work off a backlog.
 //! - `flush/`, `node/flushes.rs`: Writing many replicas' changes to the host's store at once, and joining that store
 //!   with the log at a start.
 //! - `account.rs`: How much larger the node's memory and disk let its places become, which every packet tells its
@@ -99,6 +100,7 @@ mod flush;
 mod freshness;
 pub mod halt;
 mod health;
+mod held_work;
 mod interface;
 mod job;
 mod linker;
@@ -135,6 +137,7 @@ pub use flush::{
     Store,
 };
 pub use halt::Halt;
+pub use held_work::{HeldWork, HostInput};
 pub use interface::{MapTrust, Output, Request, Response, StartError};
 pub use job::{Job, JobDone};
 pub use linker::Linker;

@@ -242,6 +242,7 @@ impl Driver {
                 self.node.handle_disk_progress(began);
             }
             self.cpu.poll().into_iter().for_each(|it| self.node.handle_cpu_use(it));
+            self.cpu.poll_seats().into_iter().for_each(|it| self.workers.main.bind_to(it));
             resident.poll().into_iter().for_each(|it| self.node.handle_resident_bytes(it));
             if self.memory.has_changed(|| nodes_on_host(self.node.map(), self.handle.id())) {
                 self.node.handle_less_memory(|settings| self.memory.divide(settings));

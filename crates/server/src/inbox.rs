@@ -43,34 +43,17 @@ pub enum Input {
     Stop,
 }
 
-/// The packets and commands that wait, in their order, while the node works off a backlog. All other inputs pass them, so
-/// batches and flushes go on, and the node says how it is.
-#[derive(Default)]
-pub struct HeldWork(VecDeque<Input>);
+pub type HeldWork = waypoint_node::HeldWork<Input>;
 
-impl HeldWork {
-    /// Gives the input back, unless it must wait.
-    pub fn admit(&mut self, input: Input, takes_work: bool) -> Option<Input> {
-        let is_work = matches!(
-            input,
+impl waypoint_node::HostInput for Input {
+    fn is_work(&self) -> bool {
+        matches!(
+            self,
             Input::Transport(_)
                 | Input::RepeatedPing(..)
                 | Input::Request { request: Request::Command { .. }, .. }
                 | Input::CancelRequest(_)
-        );
-        if !is_work || (takes_work && self.0.is_empty()) {
-            return Some(input);
-        }
-        self.0.push_back(input);
-        None
-    }
-
-    pub fn can_release(&self, takes_work: bool) -> bool {
-        takes_work && !self.0.is_empty()
-    }
-
-    pub fn release(&mut self, takes_work: bool) -> Option<Input> {
-        self.0.pop_front_if(|_| takes_work)
+        )
     }
 }
 

@@ -42,6 +42,7 @@
 //!   `place/src/common/backstop.rs` is the interface.
 //! - `keepalive.rs`: Pings the neighbours from another thread while the node's thread applies a very large record.
 //! - `cpu.rs`: Measures the CPU that the node uses and has to spare, for balancing leadership.
+//! - `seats.rs`: While a busy node has its machine to itself, each running worker is bound to a core of its own.
 //! - `pace.rs`, `pings.rs`: A busy node batches its inputs, to save CPU. An idle one wakes seldom.
 //! - `crates/server/console/`: The web console (`docs/console.md`): plain ES modules and CSS, which `http/console.rs`
 //!   builds into the binary. `main.js` chooses a page, `feed.js` polls the API, and `dom.js` draws.
@@ -74,6 +75,7 @@ mod pings;
 mod pool;
 mod process;
 mod recovery;
+mod seats;
 mod serve;
 mod set_aside;
 mod side_thread;

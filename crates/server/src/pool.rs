@@ -17,6 +17,8 @@
 //! for a core, and one that then finds nothing to do has only been in the way (journal/decisions/940-idle-cores.md).
 //! The thread that became idle last is woken first. Its core's caches are the most likely to be still
 //! warm, and the threads that are not needed can end.
+//!
+//! A pool may bind its threads to cores (`seats.rs`). It then wakes one that is bound to a core on which no other runs.
 
 use std::cell::{Cell, OnceCell};
 use std::collections::{BTreeMap, VecDeque};
@@ -28,6 +30,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use waypoint_place::{Moment, Name, OwnerCounts, Urgency};
 
 use crate::process;
+use crate::seats::{Core, Seats};
 
 /// How long a thread waits for more work before it ends.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
@@ -41,6 +44,8 @@ type Task = Box<dyn FnOnce() + Send>;
 thread_local! {
     /// The pool that this thread works for.
     static EMPLOYER: OnceCell<Pool> = const { OnceCell::new() };
+    /// The core that this thread is bound to.
+    static SEAT: Cell<Option<Core>> = const { Cell::new(None) };
     static IS_URGENT: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -80,11 +85,17 @@ struct State {
     /// Of both kinds.
     blocked: usize,
     threads: usize,
-    /// How to wake each idle thread, in the order in which they became idle.
-    idle: Vec<Arc<Condvar>>,
+    /// In the order in which they became idle.
+    idle: Vec<IdleThread>,
+    seats: Seats,
     /// The threads that have been started or woken, and have yet to look for a task.
     waking: usize,
     limits: OwnerCounts,
+}
+
+struct IdleThread {
+    woken: Arc<Condvar>,
+    seat: Option<Core>,
 }
 
 impl State {
@@ -180,31 +191,58 @@ impl Pool {
         (0..self.shared.threads.common).for_each(|_| self.wake_thread(self.shared.state.lock()));
     }
 
+    /// Binds each thread to one of these cores, from its next task on. With none, they run anywhere.
+    pub fn bind_to(&self, cores: Vec<Core>) {
+        self.shared.state.lock().seats.set(cores);
+    }
+
     /// Unless a thread is already on its way for each task that may start.
     fn wake_thread(&self, mut state: MutexGuard<'_, State>) {
         if state.waking >= self.shared.tasks_that_may_start(&state) {
             return;
         }
-        if let Some(idle) = state.idle.pop() {
-            state.waking += 1;
-            drop(state);
-            idle.notify_one();
-            return;
-        }
+        let seat = state.seats.emptiest();
+        let fits = |idle: &IdleThread| seat.is_none() || idle.seat.is_none() || idle.seat == seat;
+        // A thread from another seat may have to wait for that core before it can move.
+        let position = match state.idle.iter().rposition(fits) {
+            Some(position) => position,
+            None if self.start_thread(&mut state, seat) || state.idle.is_empty() => return,
+            None => 0,
+        };
+        let IdleThread { woken, seat } = state.idle.remove(position);
+        state.seats.take(seat);
+        state.waking += 1;
+        drop(state);
+        woken.notify_one();
+    }
+
+    /// Returns whether it could. If not, the threads that exist will get to the task.
+    fn start_thread(&self, state: &mut State, seat: Option<Core>) -> bool {
         let Threads { common, spare, reserved, substitutes } = self.shared.threads;
         if state.threads == common + spare + reserved + substitutes {
-            return;
+            return false;
         }
-
-        let shared = Arc::clone(&self.shared);
-        match process::spawn_critical(shared.name, move || shared.work()) {
+        let (shared, inherited) = (Arc::clone(&self.shared), SEAT.get());
+        let work = move || {
+            SEAT.set(inherited);
+            move_to(seat);
+            shared.work();
+        };
+        match process::spawn_critical(self.shared.name, work) {
             Ok(_) => (state.threads, state.waking) = (state.threads + 1, state.waking + 1),
             Err(error) if state.threads == 0 => {
                 process::halt(format_args!("cannot start a thread: {error}"))
             }
-            // The threads that exist will get to the task.
-            Err(_) => {}
+            Err(_) => return false,
         }
+        state.seats.take(seat);
+        true
+    }
+}
+
+fn move_to(seat: Option<Core>) {
+    if SEAT.replace(seat) != seat {
+        process::bind_thread(seat);
     }
 }
 
@@ -216,6 +254,7 @@ pub fn blocking(wait: &mut dyn FnMut()) {
         let Some(pool) = pool.get() else { return wait() };
         let mut state = pool.shared.state.lock();
         state.blocked += 1;
+        state.seats.leave(SEAT.get());
         pool.wake_thread(state);
         pool.shared.has_room.notify_one();
         wait();
@@ -225,6 +264,7 @@ pub fn blocking(wait: &mut dyn FnMut()) {
         };
         pool.shared.has_room.wait_while_for(&mut state, is_overfull, RESUMING_PATIENCE);
         state.blocked -= 1;
+        state.seats.take(SEAT.get());
     });
 }
 
@@ -234,7 +274,8 @@ impl Shared {
         process::lower_thread_priority(self.niceness);
         let woken = Arc::new(Condvar::new());
         let mut finished = None;
-        while let Some((tenant, task)) = self.next_task(&woken, finished) {
+        while let Some((tenant, task, seat)) = self.next_task(&woken, finished) {
+            move_to(seat);
             let began = Instant::now();
             IS_URGENT.set(tenant.is_none());
             task();
@@ -288,7 +329,7 @@ impl Shared {
         &self,
         woken: &Arc<Condvar>,
         finished: Option<(Option<Name>, Duration)>,
-    ) -> Option<(Option<Name>, Task)> {
+    ) -> Option<(Option<Name>, Task, Option<Core>)> {
         let mut state = self.state.lock();
         if let Some((None, _)) = finished {
             state.running_urgent -= 1;
@@ -303,26 +344,30 @@ impl Shared {
         } else {
             state.waking -= 1;
         }
-        let mut has_timed_out = false;
+        let (mut has_timed_out, seat) = (false, SEAT.get());
         loop {
             if self.may_start_urgent(&state) {
                 state.running_urgent += 1;
-                return Some((None, state.urgent.pop_front()?));
+                return Some((None, state.urgent.pop_front()?, state.seats.review(seat)));
             }
             if let Some(name) = self.next_to_start(&state) {
                 state.running += 1;
                 let tenant = state.tenants.get_mut(&name)?;
                 tenant.running += 1;
-                return Some((Some(name), tenant.pop()?));
+                return Some((Some(name), tenant.pop()?, state.seats.review(seat)));
             }
+            state.seats.leave(seat);
             if has_timed_out {
                 state.threads -= 1;
                 return None;
             }
-            state.idle.push(Arc::clone(woken));
+            state.idle.push(IdleThread { woken: Arc::clone(woken), seat });
             has_timed_out = woken.wait_for(&mut state, MAX_IDLE_TIME).timed_out();
-            match state.idle.iter().position(|idle| Arc::ptr_eq(idle, woken)) {
-                Some(position) => _ = state.idle.remove(position),
+            match state.idle.iter().position(|idle| Arc::ptr_eq(&idle.woken, woken)) {
+                Some(position) => {
+                    state.idle.remove(position);
+                    state.seats.take(seat);
+                }
                 None => state.waking -= 1,
             }
         }
@@ -420,6 +465,63 @@ mod tests {
             });
         }
         (0..24).for_each(|_| finished.recv_timeout(Duration::from_secs(60)).unwrap());
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_substitute_is_no_nicer_than_the_thread_that_started_it() {
+        let threads = Threads { common: 1, substitutes: 3, ..Threads::default() };
+        let (pool, (done, finished)) = (Pool::with_threads("test", threads, 1), mpsc::channel());
+        let (all_queued, all_blocked) = (Arc::new(Mutex::new(())), Arc::new(Barrier::new(4)));
+        let queueing = all_queued.lock();
+        for _ in 0..4 {
+            let (queued, blocked, done) = (all_queued.clone(), all_blocked.clone(), done.clone());
+            pool.run_for("ann".into(), Urgency::default(), move || {
+                drop(queued.lock());
+                blocking(&mut || _ = blocked.wait());
+                done.send(rustix::process::getpriority_process(None).unwrap()).unwrap();
+            });
+        }
+        drop(queueing);
+        let expected = (rustix::process::getpriority_process(None).unwrap() + 1).min(19);
+        assert_eq!(Vec::from_iter(finished.iter().take(4)), [expected; 4]);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn tasks_that_run_together_have_a_core_each_until_the_pool_lets_go_of_the_cores() {
+        let allowed = process::allowed_cores();
+        let count = allowed.len().min(3);
+        let threads = Threads { common: count, substitutes: 8, ..Threads::default() };
+        let (pool, together) =
+            (Pool::with_threads("test", threads, 0), Arc::new(Barrier::new(count)));
+        let cores_of_tasks = || {
+            let (done, finished) = mpsc::channel();
+            for _ in 0..count {
+                let (together, done) = (Arc::clone(&together), done.clone());
+                pool.run_for("ann".into(), Urgency::default(), move || {
+                    together.wait();
+                    let cores = rustix::thread::sched_getaffinity(None).unwrap();
+                    blocking(&mut || ());
+                    done.send(cores).unwrap();
+                });
+            }
+            let listed = |cores: rustix::thread::CpuSet| {
+                Vec::from_iter(allowed.iter().copied().filter(|core| cores.is_set(*core)))
+            };
+            let mut cores = Vec::from_iter(finished.iter().take(count).flat_map(listed));
+            while pool.shared.state.lock().running > 0 {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            cores.sort_unstable();
+            cores
+        };
+        for _ in 0..20 {
+            pool.bind_to(allowed[..count].to_vec());
+            assert_eq!(cores_of_tasks(), allowed[..count]);
+            pool.bind_to(Vec::new());
+            assert_eq!(cores_of_tasks().len(), count * allowed.len());
+        }
     }
 
     #[test]

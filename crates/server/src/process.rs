@@ -5,15 +5,19 @@ use std::fmt::Display;
 use std::os::unix::process::CommandExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed};
+use std::sync::{OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{env, io};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{
+    Resource, Rlimit, getpid, getpriority_process, getrlimit, setpriority_process, setrlimit,
+};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::logging::write_last_lines;
+use crate::seats::Core;
 
 /// Plenty for a connection to each node and many clients, and below what any system allows at most.
 const WANTED_OPEN_FILES: u64 = 65_536;
@@ -23,9 +27,15 @@ const SHORT_TIME_SLICE: Duration = Duration::from_micros(500);
 
 /// For threads that compute. They yield to those that only pass things on: the node's, the log's and the network's.
 pub const WORKER_NICENESS: i32 = 3;
+/// They yield so much more if the node has its machine to itself. Then they hardly delay a commit, even on every core.
+const NICENESS_ON_OWN_MACHINE: i32 = 7;
 
 /// The usual stack size of a main thread. Pages that are never touched cost no memory.
 const STACK_BYTES: usize = 8 << 20;
+
+static ADDED_NICENESS: AtomicI32 = AtomicI32::new(0);
+/// A program keeps the priority and the cores of the thread that has started it, so no worker may do that.
+static RESTARTER: OnceLock<mpsc::Sender<Command>> = OnceLock::new();
 
 /// The usual limit of 1,024 is less than a node of a large cluster needs for its peers alone.
 pub fn raise_open_file_limit() {
@@ -86,12 +96,17 @@ pub fn restart<const COUNT: usize>(variables: [(&str, String); COUNT]) -> ! {
     }
     let mut arguments = env::args_os();
     // This path names the running binary, even if an upgrade has replaced its file.
-    let error = Command::new("/proc/self/exe")
-        .arg0(arguments.next().unwrap_or_default())
-        .args(arguments)
-        .envs(variables)
-        .exec();
-    halt(format_args!("it could not restart itself: {error}"))
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(arguments.next().unwrap_or_default()).args(arguments).envs(variables);
+    let Some(restarter) = RESTARTER.get() else { exec(command) };
+    restarter.send(command).expect("that thread never ends");
+    loop {
+        thread::park();
+    }
+}
+
+fn exec(mut command: Command) -> ! {
+    halt(format_args!("it could not restart itself: {}", command.exec()))
 }
 
 fn exit(status: i32, reason: impl Display) -> ! {
@@ -100,10 +115,48 @@ fn exit(status: i32, reason: impl Display) -> ! {
     std::process::exit(status);
 }
 
-/// Makes the calling thread yield to the others. Only Linux gives each thread its own priority.
+/// Call this on the process's first thread, before any other has a lower priority or fewer cores.
+pub fn prepare_for_workers(fills_machine: bool) -> io::Result<()> {
+    ADDED_NICENESS.store(if fills_machine { NICENESS_ON_OWN_MACHINE } else { 0 }, Relaxed);
+    let (restarter, commands) = mpsc::channel();
+    if RESTARTER.set(restarter).is_ok() {
+        spawn_critical("restart", move || exec(commands.recv().expect("the sender is static")))?;
+    }
+    Ok(())
+}
+
+/// Those of the process's first thread, which an operator may change while the node runs.
+#[cfg(target_os = "linux")]
+pub fn allowed_cores() -> Vec<Core> {
+    use rustix::thread::{CpuSet, sched_getaffinity};
+    let Ok(allowed) = sched_getaffinity(Some(getpid())) else { return Vec::new() };
+    (0..CpuSet::MAX_CPU).filter(|core| allowed.is_set(*core)).collect()
+}
+
+/// Keeps the calling thread to this core, or lets it use all that are allowed. If that fails, it is only slower.
+#[cfg(target_os = "linux")]
+pub fn bind_thread(core: Option<Core>) {
+    let mut cores = rustix::thread::CpuSet::new();
+    core.map_or_else(allowed_cores, |it| vec![it]).into_iter().for_each(|it| cores.set(it));
+    let _ = rustix::thread::sched_setaffinity(None, &cores);
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn allowed_cores() -> Vec<Core> {
+    Vec::new()
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn bind_thread(_: Option<Core>) {}
+
+/// Makes the calling thread so much nicer than the process's first, whatever it has inherited from the thread that
+/// started it. Only Linux gives each thread its own priority.
 pub fn lower_thread_priority(niceness: i32) {
-    if cfg!(target_os = "linux") && niceness > 0 {
-        let _ = rustix::process::nice(niceness);
+    if cfg!(target_os = "linux")
+        && niceness > 0
+        && let Ok(first) = getpriority_process(Some(getpid()))
+    {
+        let _ = setpriority_process(None, first + niceness + ADDED_NICENESS.load(Relaxed));
         set_time_slice(None);
     }
 }
@@ -118,7 +171,7 @@ pub fn prefer_quick_wakeups() {
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
 fn set_time_slice(slice: Option<Duration>) {
-    let Ok(sched_nice) = rustix::process::getpriority_process(None) else { return };
+    let Ok(sched_nice) = getpriority_process(None) else { return };
     let mut attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
         sched_policy: 0,

@@ -70,6 +70,7 @@ pub fn serve(
     let configuration = Configuration::read(cluster_directory)?;
     let cores =
         configuration.cores.map_or_else(|| share_of_cores(cluster.map(), id), |it| it.get().into());
+    process::prepare_for_workers(crate::cpu::fills_machine(cores))?;
     let step_cores = configuration
         .cores
         .map_or_else(|| cores.max(machine_cores().min(BORROWED_CORES_MAX)), |_| cores);

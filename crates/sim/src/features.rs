@@ -203,6 +203,12 @@ pub struct Features {
     #[arg(long)]
     pub credits: bool,
 
+    // It checks that a node keeps every promise while its packets wait (journal/bugs/LM13-a-lagging-node.md). It is
+    // off to keep plain seeds as they are. Use it after a change to the node's scheduler, or to the server's loop.
+    /// A few inputs are a backlog for every node, and its host then holds back packets and commands.
+    #[arg(long)]
+    pub backlogs: bool,
+
     // It keeps known issues from hiding new bugs or passing for planted ones
     // (journal/decisions/114-how-the-fault-tests-differ.md). Its gain was not measured. No reason for its
     // being off is recorded, but it would also excuse a known issue that had spread. Use it on
@@ -256,6 +262,10 @@ impl Features {
         }
         if self.relays {
             scenario.settings = default_settings_with_relays();
+        }
+        if self.backlogs {
+            scenario.holds_work = true;
+            scenario.settings.waiting_inputs_max = 0;
         }
         if self.frenzy {
             scenario.whip_into_frenzy();

@@ -52,6 +52,8 @@ pub struct Scenario {
     pub has_deadlines: bool,
     /// Whether the hosts' clocks run at one rate, and never jump.
     pub has_close_clocks: bool,
+    /// Whether hosts hold back packets and commands during a backlog, as the server does.
+    pub holds_work: bool,
     pub allows_known_issues: bool,
     /// How many faults may be under way at once.
     pub saboteurs: u64,
@@ -92,6 +94,7 @@ impl Scenario {
             kills_callers: false,
             has_deadlines: false,
             has_close_clocks: false,
+            holds_work: false,
             allows_known_issues: false,
             lasting_cuts_seed: None,
             place_names: place_names(&map),

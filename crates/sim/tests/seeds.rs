@@ -39,6 +39,16 @@ fn references_that_are_passed_on_break_no_promise() {
 }
 
 #[test]
+fn nodes_whose_packets_wait_behind_a_backlog_go_on_flushing_and_break_no_promise() {
+    let paths = ["node: turn with work held back", "node: flush begun with work held back"];
+    let surveys = [
+        (240_000..240_020, "--backlogs --conversations"),
+        (241_000..241_020, "--backlogs --frenzy"),
+    ];
+    check(&surveys, &paths);
+}
+
+#[test]
 fn places_that_retire_or_are_lost_break_no_promise() {
     let surveys = [
         (2_000_000..2_000_020, "--retirements"),

@@ -224,9 +224,7 @@ impl Node {
     /// node's thread, so it runs no agent, and is only for rare events such as a new map.
     pub(super) fn drain_replicas(&mut self) {
         self.recall_replicas();
-        self.scheduler.wake_those_with_inputs();
-        let view = Arc::new(View { turns_max: 0, ..self.view() });
-        let batch = self.scheduler.make_batch(&view, usize::MAX);
+        let batch = self.scheduler.drain(&Arc::new(View { turns_max: 0, ..self.view() }));
         self.finish_batch(batch);
     }
 

@@ -22,6 +22,7 @@ mod verdicts;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::{replace, take};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use waypoint_map::NodeId;
@@ -43,6 +44,10 @@ const STORED_BYTES_PER_COST: usize = 8 << 10;
 const INPUTS_KEPT_MAX: usize = 8;
 /// A batch's buffers are freed if they have room for more inputs and outputs than this.
 const BUFFERED_MAX: usize = 2048;
+/// While replicas move, the node's thread drains them several times a second. So for a while after each time, fewer
+/// inputs than usual are a backlog. Otherwise a node that is behind would handle all of them on that thread.
+const WAITING_INPUTS_BETWEEN_DRAINS_MAX: usize = 2048;
+const DRAIN_MEMORY: Duration = Duration::from_secs(10);
 
 pub struct Scheduler {
     pub settings: Arc<Settings>,
@@ -62,6 +67,8 @@ pub struct Scheduler {
     verdict_at: Moment,
     /// When a batch last ended, or there was last no backlog.
     pub worked_at: Moment,
+    /// When the node's thread last drained the replicas, if that was lately.
+    drained_at: Option<Moment>,
     /// What the replicas really take, with the rest of the process.
     pub resident_bytes: u64,
     spare_buffers: Vec<Buffers>,
@@ -185,6 +192,7 @@ impl Scheduler {
             stored_bytes: 0,
             verdict_at: Moment::default(),
             worked_at: Moment::default(),
+            drained_at: None,
             resident_bytes: 0,
             spare_buffers: Vec::new(),
             alarms: Alarms::default(),
@@ -380,6 +388,7 @@ impl Scheduler {
     /// Applied entries are useful only to a replica that lacks them. While there may be such a replica,
     /// they are kept for a limited time. If they take too much memory, those that are worth least go first.
     pub fn advance(&mut self, now: Moment) {
+        self.drained_at.take_if(|at| now.since(*at) > DRAIN_MEMORY);
         while let Some(id) = self.alarms.pop_due(now) {
             self.wake(id);
         }
@@ -434,7 +443,8 @@ impl Scheduler {
 
     /// Whether the replicas have fallen so far behind that the node must take no more input for now.
     pub fn is_backlogged(&self) -> bool {
-        self.waiting_inputs > self.count + self.settings.waiting_inputs_max
+        let most = self.drained_at.map_or(usize::MAX, |_| WAITING_INPUTS_BETWEEN_DRAINS_MAX);
+        self.waiting_inputs > self.count + most.min(self.settings.waiting_inputs_max)
     }
 
     pub fn can_start_batch(&self) -> bool {
@@ -477,8 +487,15 @@ impl Scheduler {
         None
     }
 
+    /// Makes one batch of all the replicas that are ready or have inputs.
+    pub fn drain(&mut self, view: &Arc<View>) -> ReplicaBatch {
+        self.drained_at = Some(view.now);
+        self.wake_those_with_inputs();
+        self.make_batch(view, usize::MAX)
+    }
+
     /// Makes a batch of the replicas that have been ready for longest. It has at least one.
-    pub fn make_batch(&mut self, view: &Arc<View>, cost_max: usize) -> ReplicaBatch {
+    fn make_batch(&mut self, view: &Arc<View>, cost_max: usize) -> ReplicaBatch {
         let (mut buffers, mut total) = (self.spare_buffers.pop().unwrap_or_default(), 0usize);
         while let Some(&id) = self.ready.front() {
             total += self.cost(id);

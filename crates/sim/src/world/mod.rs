@@ -60,6 +60,7 @@ pub struct World {
     /// The maps that a restore of the cluster has left behind. A node may still start with one.
     abandoned_maps: Vec<Arc<ClusterMap>>,
     settings: Settings,
+    holds_work: bool,
     pace: Pace,
     random: Random,
     event_queue: EventQueue,
@@ -121,6 +122,20 @@ enum Input {
     DiskSpace(waypoint_node::DiskSpace),
 }
 
+impl waypoint_node::HostInput for Input {
+    fn is_work(&self) -> bool {
+        matches!(
+            self,
+            Input::Packet(..)
+                | Input::Arriving(..)
+                | Input::Unreachable(_)
+                | Input::Refused(_)
+                | Input::Request(_, Request::Command { .. })
+                | Input::Cancel(_)
+        )
+    }
+}
+
 impl EventQueue {
     fn schedule(&mut self, after: Duration, event: Event) {
         self.scheduled += 1;
@@ -157,6 +172,7 @@ impl World {
             swamped_for: Duration::ZERO,
             swamped: BTreeSet::new(),
             settings: scenario.settings.clone(),
+            holds_work: scenario.holds_work,
             pace: scenario.pace,
             random,
             event_queue: EventQueue::default(),

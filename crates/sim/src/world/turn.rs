@@ -70,10 +70,14 @@ impl World {
         let host = &mut self.hosts[id.0 as usize];
         let process = host.process.as_mut().expect("only a running node has turns");
         let (node, now) = (&mut process.node, host.clock.read(self.event_queue.now));
-        let had_inputs = !process.inbox.is_empty();
+        let had_inputs = !process.inbox.is_empty() || process.held.can_release(node.takes_work());
         // A real host can usually tell a mere pause, but not if its connections have broken.
         node.handle_suspended(now, std::mem::take(&mut process.paused_for), || false);
-        for input in process.inbox.drain(..) {
+        let (mut inbox, held) = (process.inbox.drain(..), &mut process.held);
+        loop {
+            let takes_work = node.takes_work() || !self.holds_work;
+            let admitted = inbox.find_map(|input| held.admit(input, takes_work));
+            let Some(input) = admitted.or_else(|| held.release(takes_work)) else { break };
             match input {
                 Input::Packet(from, bytes) => {
                     let packet = Packet::decode(&bytes).map_err(|error| error.to_string())?;
@@ -105,11 +109,18 @@ impl World {
                 }
             }
         }
+        drop(inbox);
         node.advance(now);
         self.swamped.remove(&id);
         self.swamped.extend(node.is_swamped().then_some(id));
         let outputs: Vec<Output> = std::iter::from_fn(|| node.poll_output()).collect();
         let wait = node.next_deadline().map(|due| host.clock.time_until(self.event_queue.now, due));
+        let wait = held.can_release(node.takes_work()).then_some(Duration::ZERO).or(wait);
+        if !held.is_empty() {
+            self.log.count("node: turn with work held back", 1);
+            let flushes = outputs.iter().filter(|it| matches!(it, Output::Flush(_)));
+            self.log.count("node: flush begun with work held back", flushes.count() as u64);
+        }
         let is_idle = !had_inputs && outputs.is_empty() && wait == Some(Duration::ZERO);
         process.idle_turns = if is_idle { process.idle_turns + 1 } else { 0 };
         require!(process.idle_turns < IDLE_TURNS_MAX, "{id} spins on a deadline that has passed");
