@@ -89,7 +89,8 @@
 mod account;
 mod audit;
 mod balance;
-pub mod bookmark;
+pub mod beat;
+mod bookmark;
 mod code;
 mod coordinator;
 mod disk;
@@ -127,6 +128,7 @@ mod writer;
 
 pub use account::DiskSpace;
 pub use balance::CpuUse;
+pub use beat::BEAT_INTERVAL;
 pub use disk::{
     BlobKey, Checkpoint, Entry, GroupId, Room, Stored, StoredGroup, Write, WriteNumber,
 };

@@ -1,4 +1,4 @@
-//! Gathers all the groups' writes into one batch for each round, and holds back the actions that depend
+//! Gathers all the groups' writes into one batch for each round or beat, and holds back the actions that depend
 //! on a batch until it is synced.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -62,6 +62,10 @@ impl Writer {
 
     pub fn has_unsynced_batches(&self) -> bool {
         !self.unsynced.is_empty()
+    }
+
+    pub fn open_bytes(&self) -> usize {
+        self.open_bytes
     }
 
     pub fn unsynced_bytes(&self) -> usize {

@@ -250,6 +250,7 @@ impl Driver {
             if self.memory.has_changed(|| nodes_on_host(self.node.map(), self.handle.id())) {
                 self.node.handle_less_memory(|settings| self.memory.divide(settings));
             }
+            self.node.keep_beat(self.pace.calls_for_beat());
             self.node.advance(began);
             self.workers.handed_in.set_node_busy(self.node.is_busy());
             self.dispatch_outputs();

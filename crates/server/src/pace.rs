@@ -10,11 +10,12 @@
 //! latency in a busy cluster, and adds nothing in a quiet one.
 //!
 //! With few peers a pause saves less, so such a node pauses only briefly, and only while it is using most of its cores
-//! or its commits are slow anyway (journal/decisions/1130-longer-rounds.md).
+//! or its commits are slow anyway. In that last case it also keeps a *beat* (`node/src/beat.rs`), which saves more packets
+//! and syncs than longer rounds would, and delays less (journal/decisions/1130-a-beat-for-packets-and-syncs.md).
 
 use std::time::{Duration, Instant};
 
-use waypoint_node::NodeId;
+use waypoint_node::{BEAT_INTERVAL, NodeId};
 
 /// The least time from the start of one round to the start of the next, in a node that is busy.
 const BUSY_ROUND_MIN: Duration = Duration::from_micros(1500);
@@ -27,10 +28,9 @@ const ROUNDS_PER_COMMIT: u32 = 5;
 const BUSY_ITEMS_PER_ROUND_MIN: usize = 16;
 /// With fewer peers than this sending, a round makes few packets anyway.
 const MANY_SENDERS_MIN: u32 = 4;
-/// The same three figures for a node with fewer.
-const SHORT_ROUND_MIN: Duration = Duration::from_millis(1);
-const SHORT_ROUND_MAX: Duration = Duration::from_millis(2);
-const SHORT_ROUNDS_PER_COMMIT: u32 = 8;
+const BUSY_ROUND_WITH_FEW_SENDERS: Duration = Duration::from_micros(1000);
+/// Commits count as slow if they take this many beats. A beat adds at most two, so it cannot keep itself going.
+const BEATS_PER_SLOW_COMMIT: u32 = 5;
 const ROUNDS_PER_WINDOW: u32 = 8;
 
 pub struct Pace {
@@ -40,8 +40,9 @@ pub struct Pace {
     cores: u32,
     window_began_at_cpu: Duration,
     has_many_senders: bool,
+    are_commits_slow: bool,
     round_began_at: Instant,
-    commit_time: Duration,
+    busy_round: Duration,
     window_began_at: Instant,
     window_items: usize,
     /// One bit for each peer that has sent something. In a large cluster, several peers share a
@@ -57,9 +58,10 @@ impl Pace {
             cores: cores as u32,
             window_began_at_cpu: Duration::ZERO,
             has_many_senders: false,
+            are_commits_slow: false,
             rounds_per_input: if replica_threads > 1 { 2 } else { 1 },
             round_began_at: now,
-            commit_time: Duration::ZERO,
+            busy_round: BUSY_ROUND_MIN,
             window_began_at: now,
             window_items: 0,
             window_senders: 0,
@@ -74,27 +76,24 @@ impl Pace {
         commit_time: Duration,
         cpu_time: impl FnOnce() -> Duration,
     ) {
-        (self.round_began_at, self.commit_time) = (now, commit_time);
+        self.busy_round = (commit_time / ROUNDS_PER_COMMIT).clamp(BUSY_ROUND_MIN, BUSY_ROUND_MAX);
+        self.round_began_at = now;
         let window = now - self.window_began_at;
-        if window >= self.busy_round() * ROUNDS_PER_WINDOW {
-            let rounds = window.div_duration_f64(self.busy_round()) as usize;
+        if window >= self.busy_round * ROUNDS_PER_WINDOW {
+            let rounds = window.div_duration_f64(self.busy_round) as usize;
             let cpu_before = std::mem::replace(&mut self.window_began_at_cpu, cpu_time());
             let is_short_of_cpu =
                 self.window_began_at_cpu.saturating_sub(cpu_before) * 2 > window * self.cores;
-            let are_commits_slow = commit_time >= SHORT_ROUND_MIN * SHORT_ROUNDS_PER_COMMIT;
+            self.are_commits_slow = commit_time >= BEAT_INTERVAL * BEATS_PER_SLOW_COMMIT;
             self.has_many_senders = self.window_senders.count_ones() >= MANY_SENDERS_MIN;
             self.is_busy = self.window_items / rounds >= BUSY_ITEMS_PER_ROUND_MIN
-                && (self.has_many_senders || is_short_of_cpu || are_commits_slow);
+                && (self.has_many_senders || is_short_of_cpu || self.are_commits_slow);
             (self.window_began_at, self.window_items, self.window_senders) = (now, 0, 0);
         }
     }
 
-    fn busy_round(&self) -> Duration {
-        (self.commit_time / ROUNDS_PER_COMMIT).clamp(BUSY_ROUND_MIN, BUSY_ROUND_MAX)
-    }
-
-    fn short_round(&self) -> Duration {
-        (self.commit_time / SHORT_ROUNDS_PER_COMMIT).clamp(SHORT_ROUND_MIN, SHORT_ROUND_MAX)
+    pub fn calls_for_beat(&self) -> bool {
+        self.is_busy && self.are_commits_slow && !self.has_many_senders
     }
 
     pub fn count(&mut self, from: NodeId, items: usize) {
@@ -102,16 +101,13 @@ impl Pace {
         self.window_senders |= 1 << (from.0 % u64::BITS);
     }
 
-    /// Returns how long to sleep before the next round. A deadline in the future does not shorten the pause, because a
-    /// busy node has a timer for nearly every millisecond. Such a timer may therefore fire one round late.
-    ///
-    /// A deadline that has passed ends the pause, unless that is brief and other threads do the work. Most rounds leave
-    /// some items that the node has sent to itself, and those need not go ahead of its peers'.
+    /// Returns how long to sleep before the next round, which is zero if the node's deadline has
+    /// passed. A deadline in the future does not shorten the pause, because a busy node has a timer
+    /// for nearly every millisecond. Such a timer may therefore fire one round late.
     pub fn pause(&self, now: Instant, deadline: Option<Instant>) -> Duration {
-        let may_keep_work_waiting = self.rounds_per_input > 1 && !self.has_many_senders;
-        let may_pause = self.is_busy
-            && (may_keep_work_waiting || deadline.is_none_or(|deadline| deadline > now));
-        let round = if self.has_many_senders { self.busy_round() } else { self.short_round() };
+        let may_pause = self.is_busy && deadline.is_none_or(|deadline| deadline > now);
+        let round =
+            if self.has_many_senders { self.busy_round } else { BUSY_ROUND_WITH_FEW_SENDERS };
         let due = if may_pause { self.round_began_at + round / self.rounds_per_input } else { now };
         due.saturating_duration_since(now)
     }
@@ -146,23 +142,24 @@ mod tests {
             }
             pace.pause(pace.round_began_at, None)
         };
-        assert_eq!([4, 6].map(pause_when_using), [Duration::ZERO, SHORT_ROUND_MIN]);
+        assert_eq!([4, 6].map(pause_when_using), [Duration::ZERO, BUSY_ROUND_WITH_FEW_SENDERS]);
     }
 
     #[test]
-    fn with_few_peers_the_pause_is_a_small_part_of_a_slow_commit_and_a_lone_agent_has_none() {
-        let pause = |commit_millis, items_per_millisecond| {
+    fn only_a_busy_node_with_few_peers_and_slow_commits_keeps_a_beat() {
+        let keeps_beat = |commit_millis: u32, items_per_millisecond, peers: u32| {
             let (mut pace, millisecond) =
                 (Pace::new(Instant::now(), 8, 8), Duration::from_millis(1));
             for round in 0..200 {
                 let now = pace.round_began_at + millisecond;
                 pace.begin_round(now, millisecond * commit_millis, Duration::default);
-                pace.count(NodeId(round % 3), items_per_millisecond);
+                pace.count(NodeId(round % peers), items_per_millisecond);
             }
-            pace.pause(pace.round_began_at, Some(pace.round_began_at)).as_micros()
+            pace.calls_for_beat()
         };
-        assert_eq!([7, 8, 12, 100].map(|millis| pause(millis, 100)), [0, 500, 750, 1000]);
-        assert_eq!([1, 8, 100].map(|millis| pause(millis, 1)), [0; 3]);
+        assert_eq!([9, 10, 100].map(|millis| keeps_beat(millis, 100, 3)), [false, true, true]);
+        assert_eq!([1, 10, 100].map(|millis| keeps_beat(millis, 1, 3)), [false; 3]);
+        assert!(!keeps_beat(100, 100, 8));
     }
 
     #[test]

@@ -41,6 +41,8 @@ use crate::topology::{NodeState, Topology};
 /// Answers move from the control lane to the normal lane only if at most this many bytes are in flight
 /// there.
 const PIGGYBACK_FLIGHT_BYTES_MAX: u64 = 512 << 10;
+/// A beat keeps more in flight. Most of that is images, of which a nearby node is sent only what has changed.
+const PIGGYBACK_FLIGHT_BYTES_MAX_ON_BEAT: u64 = 2 << 20;
 /// An append is large from this many times the size of a large offer. A smaller one is usually a batch of small agents.
 const LARGE_APPEND_FACTOR: usize = 8;
 /// The other lanes show that a neighbour is alive for this many failure timeouts after the control lane.
@@ -580,7 +582,7 @@ impl Peers {
     }
 
     /// Turns everything that may be sent now into packets, and returns how many packets there are.
-    pub fn flush(&mut self, clocks: Now, outputs: &mut VecDeque<Output>) -> u64 {
+    pub fn flush(&mut self, clocks: Now, is_on_beat: bool, outputs: &mut VecDeque<Output>) -> u64 {
         let now = clocks.moment;
         self.flushed_at = now;
         self.overlay.route(now, &mut self.outbox);
@@ -595,7 +597,7 @@ impl Peers {
             if self.room == Room::Full {
                 return;
             }
-            let is_clear = self.may_piggyback(now, to);
+            let is_clear = self.may_piggyback(now, to, is_on_beat);
             // The normal lane of a slow link may have a long queue.
             if is_clear || !self.flows.is_far(to) {
                 packets.piggyback_answers(is_clear);
@@ -613,9 +615,13 @@ impl Peers {
 
     /// Answers stay in the control lane if many appends are in flight, or if a ping is due, for which
     /// that lane needs its own packet anyway.
-    fn may_piggyback(&self, now: Moment, to: NodeId) -> bool {
+    fn may_piggyback(&self, now: Moment, to: NodeId, is_on_beat: bool) -> bool {
+        let flight_bytes_max = match is_on_beat && !self.flows.is_far(to) {
+            true => PIGGYBACK_FLIGHT_BYTES_MAX_ON_BEAT,
+            false => PIGGYBACK_FLIGHT_BYTES_MAX,
+        };
         self.neighbours.get(to).is_some_and(|neighbour| {
-            neighbour.window.normal_bytes_in_flight() <= PIGGYBACK_FLIGHT_BYTES_MAX
+            neighbour.window.normal_bytes_in_flight() <= flight_bytes_max
                 && now.since(neighbour.control_sent_at)
                     < self.settings.ping_interval / 2 * self.slowdown.into()
         })

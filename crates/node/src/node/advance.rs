@@ -12,6 +12,9 @@ use crate::now::Now;
 use crate::replica::Input;
 use crate::settings::Settings;
 
+/// So much does not wait for the beat, because the node's account of memory has only the writes that are issued.
+const HELD_WRITE_BYTES_MAX: usize = 2 << 20;
+
 impl Node {
     /// Does one round. A hop needs only the last steps: `run_replicas` runs the replicas that have work,
     /// and `end_round` passes on the writes and packets that have collected since the last round.
@@ -40,10 +43,24 @@ impl Node {
         self.end_round();
     }
 
-    /// Gives the round's jobs, writes and packets to the host.
+    /// Gives the round's jobs to the host, and its writes and packets unless they wait for the beat.
     fn end_round(&mut self) {
         let now = self.now.moment;
         self.code.link_fetched(&mut self.outputs);
+        if self.beat.writes.is_open(now) || self.writer.open_bytes() >= HELD_WRITE_BYTES_MAX {
+            self.issue_writes();
+        }
+        if self.beat.packets.is_open(now) {
+            let sent = self.peers.flush(self.now, self.beat.is_kept, &mut self.outputs.for_host);
+            self.counters.packets_sent += sent;
+            if self.beat.is_kept && sent > 0 {
+                self.beat.packets.close_until_next_beat(self.now);
+            }
+        }
+    }
+
+    fn issue_writes(&mut self) {
+        let now = self.now.moment;
         self.bookmarks.mark(&mut self.writer, &mut self.scheduler.intact);
         let probe_at = self.health.disk.probe_at(&self.settings, &self.writer);
         if self.writer.has_open_batch() || probe_at.is_some_and(|due| due <= now) {
@@ -51,8 +68,15 @@ impl Node {
             self.peers.note_batch_of_writes();
             self.load.note_write(now, number);
             self.outputs.push(Output::Store { number, writes });
+            if self.beat.is_kept {
+                self.beat.writes.close_until_next_beat(self.now);
+            }
         }
-        self.counters.packets_sent += self.peers.flush(self.now, &mut self.outputs.for_host);
+    }
+
+    /// See `beat.rs`. A node begins without one.
+    pub fn keep_beat(&mut self, is_kept: bool) {
+        self.beat.is_kept = is_kept && self.stopping.is_none();
     }
 
     /// When the host must call `advance` if no input arrives first. The time may be in the past.
@@ -60,6 +84,7 @@ impl Node {
         let now = self.now.moment;
         let has_work =
             self.has_input || self.peers.local_len() > 0 || !self.outputs.own_responses.is_empty();
+        let disk_check = self.health.disk.next_check(&self.settings, &self.writer);
         let deadlines = [
             has_work.then_some(now),
             self.has_room_for_dropped_entries().then_some(now),
@@ -75,11 +100,11 @@ impl Node {
             self.flush_deadline(),
             self.stop_deadline(),
             self.is_recovering_or_has_no_replicas().then_some(self.ask_at),
-            self.peers.next_deadline(),
+            self.beat.packets.deadline().or_else(|| self.peers.next_deadline()),
             self.router.next_deadline(now),
             self.code.next_fetch_retry(),
             self.next_sweep(),
-            Some(self.health.disk.next_check(&self.settings, &self.writer)),
+            self.beat.writes.deadline().or(Some(disk_check)),
         ];
         deadlines.into_iter().flatten().min()
     }

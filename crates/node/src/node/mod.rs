@@ -53,6 +53,7 @@ use self::salvage::Salvage;
 use self::stop::Stopping;
 use crate::account::DiskSpace;
 use crate::balance::Balancer;
+use crate::beat::Beat;
 use crate::bookmark::{Bookmarks, inheritance};
 use crate::code::Code;
 use crate::coordinator::Coordinator;
@@ -87,6 +88,7 @@ pub struct Node {
     random: Random,
     has_input: bool,
     outputs: Outputs,
+    beat: Beat,
     stopping: Option<Stopping>,
 
     // The replicas, and what they need to run agents.
@@ -201,6 +203,7 @@ impl Node {
             random,
             has_input: true,
             outputs: Outputs::default(),
+            beat: Beat::default(),
             stopping: None,
             scheduler: Scheduler::new(settings.clone()),
             disk,

@@ -622,6 +622,7 @@ impl Leader {
                 .chain(self.deadline_of_clients())
                 .min();
         }
+        let early = self.scheduler.arrivals.next_early().map(|due| due.max(now));
         let deadlines = [
             (has_work && self.can_work()).then_some(now),
             self.draft.next_deadline(now),
@@ -634,6 +635,7 @@ impl Leader {
             self.locks.next_deadline(),
             self.draft.rests.next_deadline(),
             start.filter(|_| self.can_work() && self.may_run_agents()),
+            early.filter(|_| self.can_work() && self.may_run_agents()),
             self.cutter.next_deadline(),
             self.transmitter.next_deadline(now),
             self.deadline_of_line(),

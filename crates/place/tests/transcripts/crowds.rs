@@ -1,10 +1,11 @@
 //! A place with far more steps than its host has workers runs few of them twice.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use waypoint_place::{Limits, Step};
 
-use crate::world::{A, World};
+use crate::world::{A, B, World};
 
 const WORK: &str = "def work():\n    for _ in range(60_000): pass\n";
 
@@ -67,4 +68,27 @@ def main():
     world.pass(0.05);
     assert!(count_series(&mut world) <= 700 + 256);
     assert!((0..700).all(|aisle| world.row(A, &format!("{aisle}/1")).is_some()));
+}
+
+#[test]
+fn a_visitor_from_a_host_whose_clock_is_a_little_ahead_is_not_overtaken_on_its_worker() {
+    let mut world = World::new();
+    world.parks_steps = true;
+    world.set_skew(B, Duration::from_millis(40));
+    let source = "
+def visit(): travel('b'); now(); travel('a'); stock.put('visitor', now()); work()
+def main():
+    work()
+    spawn(visit)
+    sleep(0.06)
+    stock.put('local', now())
+";
+    world.launch(Limits::default(), &format!("{WORK}{source}"));
+    world.pass(0.01);
+    world.unpark_and_keep_parking(A);
+    world.pass(0.1);
+    assert_eq!(world.parked.len(), 1);
+    world.unpark_and_keep_parking(A);
+    let [visitor, local] = ["visitor", "local"].map(|key| world.row(A, key)?.as_f64());
+    assert!(visitor.is_some() && visitor < local, "{visitor:?}, {local:?}");
 }

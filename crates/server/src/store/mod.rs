@@ -19,6 +19,7 @@ mod upkeep;
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use waypoint_engine::{Batch, Engine, Error, Options};
 use waypoint_node::{DiskFull, Generation, GroupId, Settings, Space, SpaceSetter, Store};
@@ -45,6 +46,8 @@ pub struct DiskStore {
     path: PathBuf,
     file_bytes: u64,
     memory_bytes: u64,
+    /// The size of the node's states, as of the last flush.
+    live_bytes: Arc<AtomicU64>,
     pub meters: Arc<Meters>,
     engine: Arc<Engine>,
     bases: Arc<Bases>,
@@ -66,9 +69,18 @@ impl DiskStore {
         let options = Options { cache_bytes: settings.cache_bytes, file_bytes, owner, blocking };
         let engine = Arc::new(Engine::open(path, options)?);
         let bases = Arc::new(Bases::new(Arc::clone(&engine), Arc::clone(&failure)));
-        let (path, meters) = (path.to_owned(), Arc::default());
+        let (path, meters, live_bytes) = (path.to_owned(), Arc::default(), Arc::default());
         let memory_bytes = settings.memory_bytes.unwrap_or(u64::MAX);
-        let store = DiskStore { path, file_bytes, memory_bytes, meters, engine, bases, failure };
+        let store = DiskStore {
+            path,
+            file_bytes,
+            memory_bytes,
+            live_bytes,
+            meters,
+            engine,
+            bases,
+            failure,
+        };
         store.note_change();
         Ok(store)
     }

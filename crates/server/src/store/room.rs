@@ -14,6 +14,11 @@ pub fn short_below(stored_bytes: u64) -> u64 {
     (2 * stored_bytes).min(stored_bytes / 4 * 3 + 2 * GIB)
 }
 
+/// With less than this, launches may soon be refused.
+pub fn scarce_below(stored_bytes: u64) -> u64 {
+    stored_bytes / 2 + 5 * GIB / 2
+}
+
 /// It begins before trimming does, because it affects only what is rewritten.
 pub fn thrift(stored_bytes: u64, free_bytes: u64) -> Thrift {
     let half = stored_bytes / 2;
@@ -21,7 +26,7 @@ pub fn thrift(stored_bytes: u64, free_bytes: u64) -> Thrift {
         free if free >= 4 * stored_bytes => Thrift::None,
         // The account counts small states at their own size, whatever they take.
         free if free < half + 2 * GIB && stored_bytes > 2 * GIB => Thrift::Utmost,
-        free if free < half + 5 * GIB / 2 => Thrift::Much,
+        free if free < scarce_below(stored_bytes) => Thrift::Much,
         free if free < 3 * half + 2 * GIB => Thrift::Some,
         _ => Thrift::None,
     }

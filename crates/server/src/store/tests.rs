@@ -10,11 +10,11 @@ use crate::data_directory::Copies;
 
 type Keys = BTreeMap<Vec<u8>, Vec<u8>>;
 
-fn space(group: u32, generation: u32) -> Space {
+pub fn space(group: u32, generation: u32) -> Space {
     Space { group: GroupId(group), generation: Generation(generation) }
 }
 
-fn open(root: &tempfile::TempDir) -> DiskStore {
+pub fn open(root: &tempfile::TempDir) -> DiskStore {
     DiskStore::open(&root.path().join("store"), 0, &Settings::default(), Copies::OnlyHere.into())
         .unwrap()
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Sender};
 use std::time::Duration;
 
@@ -48,6 +49,7 @@ impl StoreThreads {
                 std::thread::sleep(DEPTH_POLL_INTERVAL);
             }
             let news = News { live_bytes: flush.live_bytes, has_forgotten: flush.forgets() };
+            store.live_bytes.store(news.live_bytes, Relaxed);
             inbox.push(Input::Flushed(flush.run(&mut store)));
             let _ = upkeep.send(news);
             // Those of earlier flushes work on while any merge is due, so there are several if one is not enough.

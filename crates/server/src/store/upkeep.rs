@@ -8,13 +8,14 @@
 
 use std::fs::{self, File};
 use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::DiskStore;
-use super::room::short_below;
+use super::room::{scarce_below, short_below};
 use crate::full_start::RESERVE_FILE;
 
 /// How often to look again whether readers have let go of old files.
@@ -116,6 +117,15 @@ impl Upkeep {
         self.peak_live_bytes - self.live_bytes > self.peak_live_bytes / fraction + GARBAGE_BYTES_MIN
     }
 
+    /// The first flush after a start may come before all replicas have been counted, and so show a shrinkage that the next
+    /// does not. To purge a large store for that would take a core for minutes.
+    fn has_grown_back(&self) -> bool {
+        self.has_shrunk_by(16)
+            && self.store.live_bytes.load(Relaxed)
+                >= self.peak_live_bytes - self.peak_live_bytes / 16
+            && self.store.free_bytes() >= TIGHT_BYTES_MAX
+    }
+
     fn is_mostly_garbage(&self) -> bool {
         self.store.disk_bytes() > 3 * self.live_bytes + self.store.compaction_bytes()
     }
@@ -132,7 +142,8 @@ impl Upkeep {
         let (free_bytes, disk_bytes) = (self.store.free_bytes(), self.store.disk_bytes());
         let new_bytes = disk_bytes.saturating_sub(self.purged_bytes + GARBAGE_BYTES_MIN);
         let has_grown = free_bytes < TIGHT_BYTES_MAX && new_bytes > free_bytes / 2;
-        free_bytes < disk_bytes + UNRESERVED_BYTES_MIN && (has_grown || self.has_shrunk_by(16))
+        let has_shrunk = free_bytes < scarce_below(disk_bytes) && self.has_shrunk_by(16);
+        free_bytes < disk_bytes + UNRESERVED_BYTES_MIN && (has_grown || has_shrunk)
     }
 
     /// The last of the room is left to the log and to purges. Flushes go on making garbage, so it stops in time for a scrub.
@@ -156,6 +167,9 @@ impl Upkeep {
         let (mut had_room, earlier_bytes) = (true, store.disk_bytes());
         let shards = store.engine.snapshot().shard_count();
         for _ in 0..2 * shards {
+            if self.has_grown_back() {
+                return;
+            }
             let purged = store.unless_full(store.engine.purge());
             store.note_change();
             had_room &= purged.is_ok();
@@ -204,5 +218,32 @@ impl Upkeep {
             }
         }
         self.next_scrub = Instant::now() + SCRUB_INTERVAL;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use waypoint_node::Store;
+
+    use super::super::tests::{open, space};
+    use super::*;
+
+    #[test]
+    fn a_purge_ends_once_a_later_flush_shows_that_nothing_has_shrunk() {
+        const BYTES: usize = 4 << 20;
+        let root = tempfile::tempdir().unwrap();
+        let mut store = open(&root);
+        for _ in 0..2 {
+            store.write(&[], &mut |set| set(space(1, 1), b"k", Some(&vec![0; BYTES]))).unwrap();
+        }
+        let (mut upkeep, stored_bytes) = (Upkeep::new(store.clone()), store.disk_bytes());
+        upkeep.hear(News { live_bytes: 0, has_forgotten: false });
+        assert!(upkeep.needs_purge());
+        store.live_bytes.store(stored_bytes, Relaxed);
+        upkeep.purge();
+        assert!(store.disk_bytes() == stored_bytes || store.free_bytes() < TIGHT_BYTES_MAX);
+        store.live_bytes.store(0, Relaxed);
+        upkeep.purge();
+        assert!(store.disk_bytes() < stored_bytes);
     }
 }

@@ -6,8 +6,11 @@
 //!
 //! Meanwhile the agent has a *provisional* id, which only the scheduler knows. If the step takes long, the offer is
 //! decided without it, and the agent is stored as it arrived. Its step keeps the provisional id until it is in no queue.
+//!
+//! An agent is *early* if it has seen a time that this host's clock has yet to reach. Its ticket would be outside the line
+//! (`time_order.rs`), where nobody waits for it, so a step on a worker would often be late. It waits for the clock instead.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use waypoint_machine::ProgramHash;
@@ -18,9 +21,12 @@ use crate::host::Context;
 use crate::ids::{Moment, ResidentId};
 use crate::leader::Leader;
 use crate::record::Change;
+use crate::step::FOLLOWED_LEAD_MAX_MICROS;
 
 /// How long a verdict waits for its agent's step. The source would soon begin to probe.
 const STEP_PATIENCE: Duration = Duration::from_millis(250);
+/// An agent that is earlier than this does not wait, since its verdict could not.
+const EARLY_MAX_MICROS: u64 = 200_000;
 /// No place has ever had so many residents.
 const FIRST_PROVISIONAL_ID: u64 = 1 << 63;
 
@@ -29,6 +35,8 @@ pub struct Arrivals {
     all: BTreeMap<ResidentId, Box<Arrival>>,
     /// Those with lower ids have been decided.
     first_undecided: u64,
+    /// The early ones, by when their steps may begin.
+    early: BTreeSet<(Moment, ResidentId)>,
     bytes: usize,
 }
 
@@ -69,6 +77,19 @@ impl Arrivals {
         self.all.values().map(|arrival| arrival.resident.terms.program)
     }
 
+    pub fn count_early(&self) -> usize {
+        self.early.len()
+    }
+
+    pub fn next_early(&self) -> Option<Moment> {
+        self.early.first().map(|(due, _)| *due)
+    }
+
+    pub fn pop_early(&mut self, now: Moment) -> Option<ResidentId> {
+        self.next_early().filter(|due| *due <= now)?;
+        self.early.pop_first().map(|(_, id)| id)
+    }
+
     fn oldest_undecided(&self) -> Option<(ResidentId, Moment)> {
         let (id, arrival) = self.all.range(ResidentId(self.first_undecided)..).next()?;
         Some((*id, arrival.decide_by))
@@ -92,8 +113,20 @@ impl Leader {
         self.scheduler.arrivals.bytes += resident.size_bytes();
         self.scanned_offers.insert((offer.from, offer.sequence));
         let (standing, decide_by) = (Standing::Undecided(offer), context.now + STEP_PATIENCE);
+        let wait = self.wait_if_early(&resident);
         self.scheduler.arrivals.all.insert(id, Box::new(Arrival { resident, standing, decide_by }));
-        self.run_inline(context, id);
+        match wait {
+            Some(wait) => _ = self.scheduler.arrivals.early.insert((context.now + wait, id)),
+            None => self.run_inline(context, id),
+        }
+    }
+
+    fn wait_if_early(&self, resident: &Resident) -> Option<Duration> {
+        let lead_micros =
+            resident.known_times().max()?.0.checked_sub(self.clock.time_of_day().0)?;
+        let is_early = (FOLLOWED_LEAD_MAX_MICROS + 1..=EARLY_MAX_MICROS).contains(&lead_micros);
+        (is_early && !self.scheduler.has_cheap_steps())
+            .then(|| Duration::from_micros(lead_micros - FOLLOWED_LEAD_MAX_MICROS / 2))
     }
 
     /// Exchanges a provisional id for a real one, and decides the offer if need be. The step must be in no queue.

@@ -140,7 +140,8 @@ impl Scheduler {
     pub fn len(&self) -> usize {
         let for_workers = self.short.len() + self.long.len() + self.lanes.steps();
         let in_convoy = self.convoy.as_ref().map_or(0, |it| it.length().1);
-        self.woken.len() + self.runnable.len() + for_workers + self.workers.steps() + in_convoy
+        let to_begin = self.woken.len() + self.runnable.len() + self.arrivals.count_early();
+        to_begin + for_workers + self.workers.steps() + in_convoy
     }
 
     /// Most of [`Scheduler::len`], by tenant.
@@ -278,6 +279,8 @@ impl Leader {
             self.scheduler.runnable.push(self.tenant_of(id), id);
         }
         if let Some(id) = self.locks.pop_released_step() {
+            self.run_inline(context, id);
+        } else if let Some(id) = self.scheduler.arrivals.pop_early(context.now) {
             self.run_inline(context, id);
         } else if let Some(id) = self.blocked.next_drained(self.draft.state()) {
             self.blocked.remove(id);
