@@ -24,4 +24,4 @@ These are alternating windows [on four machines](1101-timing-changes-on-separate
 
 So a hop took 0.88 of the CPU, but these windows show no gain in the rate: the hosts withheld twice as much during them. An earlier pair, with 1.5 and 1.1 cores withheld and tight disks, gave 1,170 and 941 µs, and 15,777 and 20,228 hops/s.
 
-The two builds and the training took 32 minutes on a machine with a load of about 80.
+The two builds and the training took 32 and 26 minutes, on a machine with a load of 80 to 200. The second time it also made the wheel. That was installed in a new environment outside the checkout, had the very same binary, and ran an agent.

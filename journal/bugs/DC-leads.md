@@ -1,0 +1,35 @@
+# Leads from the testers of the changes for speed, and of the fixes before them
+
+Independent testers (models) left these. None is confirmed on real processes. Their machine had a load of 85 to 210, and the two who tested the changes for speed had about 12 minutes of running servers.
+
+## What held
+
+- **The store:** 15,665 scans, 183,451 gets and 324,739 reads by agents matched a model, through 73 faults and 78 dropped tables. No store was much over 100 MB, so trimming and the tighter steps of thrift were not reached, and no backup was restored.
+- **Nodes:** 11 recorded runs with 217 faults and 693,300 steps at busy places broke no promise. Nobody confirmed that the beat, the heavy leader's thread or the steering of workers was active in them. No rolling upgrade ran on that build.
+
+## To repeat on a quiet machine
+
+- In 10 of 15 recorded runs, `status` took over 5 s, and up to 7.4. The builds before and after the changes for speed both did.
+- A load of schedules under faults missed ticks and hung in `schedule pause`, which the tester put down to [DA10](DA10-a-backlog-of-ticks-races-for-leave.md). It has not run since that fix. In both of its runs one `list --label` hung for 150 s, which is unexplained.
+- 15 of 32 backups took over 60 s. Some said that another backup was under way 40 s after that one was killed, where the manual says 10 s.
+- One night with a kill every 8 s had a hop of 27 s. Busy loops on the same cores gave as low a rate with the old build too, but no such hop.
+- `from_0_4_under_a_night_of_its_own_client` failed once, at a load of 250, when `upgrade finalize` took a node for down. `offline::a_region_that_is_down_…` failed once at 178, when no node answered `list`.
+
+## From reading
+
+- `policy::loosest` recompresses unchanged bases while a backup or dump holds the old files. That frees nothing, and the account may then refuse launches.
+- LZ4 leaves rows of hex or base64 plain, so trimming never recompresses them, and they may fill a disk sooner than before.
+- After 2 MB of plain data in a file, `Tree::list` can skip compressible rows that follow an incompressible one.
+- `Lanes::next` looks only at a tenant's oldest ready lane, so `cancel --kill` may wait while that owner rests.
+- The beat widens by 2 ms a window in which a command to the metadata group, made under an old map, can pass `must_ignore`.
+- A worker that times out while it is being woken can stay confined to some cores.
+- `Spans::reruns_end` is shared by all owners, and does not shrink when a batch is killed.
+- A change to a schedule that was confirmed through a fallback copy may be lost with its keeper. One slow clock of two may make skipped ticks due again.
+
+## Tests that have had no second reader
+
+- The float test in `sessions.rs` lost its six statements on routes that are open again, and two controls of DA4 became expected failures.
+- The judge of a repeated deletion, and `a_missed_tick_counts_as_a_failure_…`.
+- `parallel::steps_in_lanes_do_not_pass_an_older_one_…`, which is scaled with the limit on series.
+- `nodes_whose_packets_wait_behind_a_backlog_…`, which gained seeds because none of its first reached the path.
+- The planted bugs `keep-an-old-range` and `keep-what-left-during-a-flush`, which were rewritten to fit.
