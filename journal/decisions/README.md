@@ -455,3 +455,4 @@
 | [1142](1142-why-leaderships-moved.md) | Why leaderships moved |
 | [1143](1143-fetching-a-replica.md) | Fetching a replica before it runs |
 | [1180](1180-launches-go-out-by-home.md) | Launches go out by home |
+| [1103](1103-the-full-night-in-35-minutes.md) | The full real night in 35 minutes |
