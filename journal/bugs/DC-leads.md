@@ -1,16 +1,21 @@
 # Leads from the testers of the changes for speed, and of the fixes before them
 
-Independent testers (models) left these. None is confirmed on real processes. Their machine had a load of 85 to 210, and the two who tested the changes for speed had about 12 minutes of running servers.
+Independent testers (models) left these. Only one section is confirmed on real processes. At first their machine had a load of 85 to 210, and the two who tested the changes for speed had about 12 minutes of running servers.
 
 ## What held
 
 - **The store:** 15,665 scans, 183,451 gets and 324,739 reads by agents matched a model, through 73 faults and 78 dropped tables. No store was much over 100 MB, so trimming and the tighter steps of thrift were not reached, and no backup was restored.
 - **Nodes:** 11 recorded runs with 217 faults and 693,300 steps at busy places broke no promise. Nobody confirmed that the beat, the heavy leader's thread or the steering of workers was active in them. No rolling upgrade ran on that build.
+- **On 22a3c9ae, at a load of 18 to 52:** 10 recorded runs with 704 faults broke no promise. They had 3,278 ticks, rolls from 0.4 and back, and about 618,000 steps at busy places. `status` took at most 3.9 s, and `list --label` 10 s. Starved runs had shown 7.4 s, missed ticks and a `list` of 150 s.
+
+## Confirmed on 22a3c9ae, and still without a case
+
+- **`status` can take 6.5 s,** where 0.4 takes 4.3 (3 of 3). Pause three nodes of five, and the other two 3.3 s into the command. After its budget, `cli/src/command/status.rs` calls `client.map()` for `warn_of_crowding`, which refreshes the map for up to 3 s more.
+- **A waiting tick keeps an older token's lower ceiling,** and fails with `BudgetExceeded` (2 of 2, and in 0.4). Give its owner a token with more fuel while its place is down. `Grant::apply_to` cuts `order.limits` in place.
+- **PY10's first script hangs again** (2 of 2, in its fifth and seventh run). The project's own test of it passes. It is not traced.
 
 ## To repeat on a quiet machine
 
-- In 10 of 15 recorded runs, `status` took over 5 s, and up to 7.4. The builds before and after the changes for speed both did.
-- A load of schedules under faults missed ticks and hung in `schedule pause`, which the tester put down to [DA10](DA10-a-backlog-of-ticks-races-for-leave.md). It has not run since that fix. In both of its runs one `list --label` hung for 150 s, which is unexplained.
 - 15 of 32 backups took over 60 s. Some said that another backup was under way 40 s after that one was killed, where the manual says 10 s.
 - One night with a kill every 8 s had a hop of 27 s. Busy loops on the same cores gave as low a rate with the old build too, but no such hop.
 - `from_0_4_under_a_night_of_its_own_client` failed once, at a load of 250, when `upgrade finalize` took a node for down. `offline::a_region_that_is_down_…` failed once at 178, when no node answered `list`.
@@ -23,6 +28,7 @@ Independent testers (models) left these. None is confirmed on real processes. Th
 - `Lanes::next` looks only at a tenant's oldest ready lane, so `cancel --kill` may wait while that owner rests.
 - The beat widens by 2 ms a window in which a command to the metadata group, made under an old map, can pass `must_ignore`.
 - A worker that times out while it is being woken can stay confined to some cores.
+- `list_shelf` uses a tally without checking its era, so a loss during a `list` could hide launches.
 - `Spans::reruns_end` is shared by all owners, and does not shrink when a batch is killed.
 - A change to a schedule that was confirmed through a fallback copy may be lost with its keeper. One slow clock of two may make skipped ticks due again.
 
