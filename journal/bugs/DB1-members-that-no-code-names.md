@@ -10,4 +10,11 @@ The same happens to a new method that only `isinstance` of a runtime protocol lo
 **Cause,** from reading the code. A member is linked to the routines that spell its name (`machine/src/image/migrate/uses.rs`). Here the name is in `__match_args__`, in the protocol's body, or in no single constant.
 The fix of [CE5](CE5-uses-that-the-check-does-not-count.md) added to the list of ways to find a member (`finds_members` in `past.rs`), and these three are not on it. Release 0.4 takes them too, as did the code before that fix.
 
-**Test.** `unnamed_uses:positional-pattern`, `method-of-a-protocol` and `joined-template` in `tests/cases/`. It is open.
+**Fix.** `lookups.rs` asks how a name can come to a lookup without being spelled, whichever construct then makes it. A name in a tuple or a list of the program's counts as many uses.
+So does a member that only one version has, if another of the program's objects holds its name. The exemption of new methods is deleted.
+If the program can run `hasattr`, `dir` or the `format` of anything but a literal, every member that is no plain method counts as many.
+
+**Cost.** More harmless corrections need `--keep-values`, such as a class's constant in a program that calls `hasattr`.
+The readers are still a list. A function of the library that is given a computed name, such as `inspect.getattr_static`, is not on it. Closing that needs an analysis of where instances go.
+
+**Test.** `unnamed_uses:positional-pattern`, `method-of-a-protocol` and `joined-template` in `tests/cases/`. `migration/unnamed.rs` in the conformance suite has more forms.

@@ -8,4 +8,9 @@ The reference exempts only a `print` that the program cannot read back. `print =
 **Cause,** from reading the code. `only_shown` (`machine/src/image/migrate/uses.rs`) goes by the name that is called, and does not ask what that name holds, as `is_consumed` does.
 Release 0.4 takes the correction too, as did the code before the fix of [CE5](CE5-uses-that-the-check-does-not-count.md).
 
-**Test.** `unnamed_uses:own-print` in `tests/cases/`. It is open.
+**Fix.** A call is the builtin's only if the compiler has bound it to the builtin (`called_builtin`). `is_consumed` had the same mistake for `len = seen.append`, and now asks the same.
+The arguments of a `print` were exempt unless they had an op from a list of those that compute. Now they are exempt only if every op loads or formats.
+
+**Cost.** A constant in a conditional expression or a display inside a `print` counts as a use.
+
+**Test.** `unnamed_uses:own-print` in `tests/cases/`. `migration/unnamed.rs` in the conformance suite has more forms.

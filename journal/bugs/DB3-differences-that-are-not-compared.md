@@ -15,4 +15,10 @@ An agent that had changed the shared object, or had drawn a number, was refused.
 
 Release 0.4 takes all four too, as did the code before the fix of [CE5](CE5-uses-that-the-check-does-not-count.md).
 
-**Test.** `unnamed_uses:level-that-a-handler-sees` and `alias-becomes-a-copy` in `tests/cases/`. The other two have no case. It is open.
+**Fix.** `READERS_OF_LEVELS` and the exemption of loggers are deleted: the tables of `logging`, and each logger with its handlers and filters, are compared whole.
+An object that has become two, or two that have become one, differ whatever they hold (`shared_otherwise`).
+The seed was missed because the walk of the library's state compared only the parts of an object, and a `bytearray` has none. It now compares what such an object holds itself.
+
+**Cost.** A changed setting of `logging` needs `--keep-values` even if the program never reads its log. An entry that only one version has in another module's table is still no difference, since imports add those.
+
+**Test.** `unnamed_uses:level-that-a-handler-sees` and `alias-becomes-a-copy` in `tests/cases/`. `migration/unnamed.rs` in the conformance suite has more forms.

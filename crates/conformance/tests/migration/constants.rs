@@ -172,14 +172,19 @@ fn a_constant_that_is_shown_counts_if_the_program_can_read_that() {
 
 #[test]
 fn a_registration_or_a_loggers_level_counts_for_each_use() {
-    for (top, question) in [
-        ("import abc\nclass Kind(abc.ABC): pass\nKind.register(«str¦int»)", "isinstance(1, Kind)"),
+    for (top, question, reason) in [
+        (
+            "import abc\nclass Kind(abc.ABC): pass\nKind.register(«str¦int»)",
+            "isinstance(1, Kind)",
+            "the state of `",
+        ),
         (
             "import logging\nLOG = logging.getLogger('job')\nLOG.setLevel(«40¦10»)",
             "LOG.isEnabledFor(20)",
+            "both it and line 9 of the old job.py read a value that the correction changes",
         ),
     ] {
         let main = format!("a = {question}; sleep(0); return a == {question}");
-        needs_flag("the state of `", "false", &program(top, &main));
+        needs_flag(reason, "false", &program(top, &main));
     }
 }

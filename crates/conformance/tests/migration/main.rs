@@ -12,6 +12,7 @@ mod replaced;
 mod rule;
 mod settings;
 mod state;
+mod unnamed;
 
 use std::sync::Arc;
 
@@ -58,6 +59,7 @@ fn step(machine: &mut Machine) -> Option<String> {
             Stop::Request(Request::Random { bytes }) => {
                 machine.resume(Answer::Bytes(vec![7; bytes].into()))
             }
+            Stop::Request(Request::Now) => machine.resume(Answer::Number(1.0)),
             Stop::Ended(Ending::Json(result)) => return Some(result),
             Stop::Failed(failure) => return Some(format!("{}: {}", failure.kind, failure.message)),
             stop => panic!("{stop:?}"),

@@ -30,6 +30,8 @@ const DESCRIPTIONS: [&str; 5] = ["__doc__", "__file__", "__module__", "__name__"
 const PASSIVE_BASES: [&str; 3] = ["abc", "enum", "typing"];
 /// The library makes these members from the program's own text, and alike in every release.
 const DECLARED: [&str; 3] = ["__dataclass_fields__", "__dataclass_params__", "_member_map_"];
+/// A logger is often named after the main file, and these lead from it to the others, which are compared apart.
+const PLACE_OF_A_LOGGER: [&str; 4] = ["_cache", "manager", "name", "parent"];
 
 /// An attribute of a class, or of a function.
 pub struct Member {
@@ -38,6 +40,16 @@ pub struct Member {
     pub node: NodeId,
     /// Whether Python or a base class may use it, in code that does not name it.
     pub is_implicit: bool,
+    pub nature: Nature,
+}
+
+#[derive(Clone, Copy)]
+pub enum Nature {
+    /// It is a function in both programs, so only a call can meet a difference.
+    Method,
+    Data,
+    /// One program lacks it, or has `None` there, which a protocol takes for the same.
+    OneSided,
 }
 
 pub struct Differences<'a> {
@@ -129,16 +141,41 @@ impl<'a> Differences<'a> {
     pub fn finish(&mut self) {
         while let Some((pair, node)) = self.waiting.pop() {
             if !self.compare(pair, node) {
-                self.graph.0[node].own = Influence::of_data(self.depth_of(pair[0]));
-                // Nothing has compared the bodies of these two.
-                if let Some(Object::Function(it)) = self.heaps[0].peek(pair[0])
-                    && self.is_programs_routine(it.routine)
-                {
-                    self.graph.0[node].own.ways = MANY;
-                    self.readers.push((Position { routine: it.routine, pc: 0 }, node));
-                }
+                self.mark_as_changed(pair, node);
             }
         }
+        for (pair, node) in self.shared_otherwise() {
+            self.mark_as_changed(pair, node);
+        }
+    }
+
+    fn mark_as_changed(&mut self, pair: Pair, node: NodeId) {
+        self.graph.0[node].own = Influence::of_data(self.depth_of(pair[0]));
+        // Nothing has compared the bodies of these two.
+        if let Some(Object::Function(it)) = self.heaps[0].peek(pair[0])
+            && self.is_programs_routine(it.routine)
+        {
+            self.graph.0[node].own.ways = MANY;
+            self.readers.push((Position { routine: it.routine, pc: 0 }, node));
+        }
+    }
+
+    /// The pairs in which one object has become two, or two have become one. `is` tells that, whatever they hold.
+    fn shared_otherwise(&self) -> Vec<(Pair, NodeId)> {
+        let objects = self.nodes.iter().filter_map(|(pair, node)| {
+            let ids = [pair[0].as_object()?, pair[1].as_object()?];
+            has_identity(self.heaps[0], ids[0]).then_some((ids, *node))
+        });
+        let (mut all, mut counts) = (Vec::from_iter(objects), HashMap::<_, usize>::default());
+        for side in all.iter().flat_map(|it| it.0.into_iter().enumerate()) {
+            *counts.entry(side).or_default() += 1;
+        }
+        all.retain(|&([was, is], _)| {
+            counts[&(0, was)] + counts[&(1, is)] > 2
+                && self.migration.counterparts.tokens[0].get(&was) != Some(&is)
+        });
+        all.sort_unstable_by_key(|it| it.1);
+        all.into_iter().map(|(ids, node)| (ids.map(Value::object), node)).collect()
     }
 
     pub fn objects(&self, pair: Pair) -> [Option<&'a Object>; 2] {
@@ -198,10 +235,11 @@ impl<'a> Differences<'a> {
             (Object::Function(was), Object::Function(is)) if self.is_librarys_own(id) => {
                 return migration.routines.get(was.routine) == Some(is.routine);
             }
-            // A logger is often named after the main file, and gives the program no values.
-            (Object::Instance(it), _) if inherits(old, it.class, "Logger") => return true,
             (Object::Instance(was), Object::Instance(is)) => {
                 let mut parts = self.attributes([was.attributes, is.attributes]);
+                if inherits(old, was.class, "Logger") {
+                    parts.retain(|it| !PLACE_OF_A_LOGGER.contains(&&*it.0));
+                }
                 let payloads = [was.payload, is.payload];
                 let is_alike = match self.objects(payloads) {
                     [Some(one), Some(other)] if discriminant(one) == discriminant(other) => {
@@ -348,6 +386,7 @@ impl<'a> Differences<'a> {
             name: "__bases__".to_owned(),
             node: bases,
             is_implicit: true,
+            nature: Nature::Data,
         });
         let has_active_base =
             lineage.iter().filter_map(|it| it.as_object()).map(|it| owner(program, it)).any(|it| {
@@ -371,7 +410,7 @@ impl<'a> Differences<'a> {
             let is_librarys = is_special
                 && !DECLARED.contains(&&*name)
                 && !was.is_some_and(|it| self.is_programs_routine(it));
-            if (is_implicit || !is_new_method) && (self.is_one_release || !is_librarys) {
+            if self.is_one_release || !is_librarys {
                 self.add_member(id, name, values, is_implicit);
             }
         }
@@ -388,7 +427,14 @@ impl<'a> Differences<'a> {
             }
             _ => self.node(values),
         };
-        self.members.extend(node.map(|node| Member { holder, name, node, is_implicit }));
+        let nature = match self.objects(values) {
+            [Some(Object::Function(_)), Some(Object::Function(_))]
+            | [Some(Object::StaticMethod(_)), Some(Object::StaticMethod(_))]
+            | [Some(Object::ClassMethod(_)), Some(Object::ClassMethod(_))] => Nature::Method,
+            _ if values.iter().any(|it| it.is_unbound() || *it == Value::NONE) => Nature::OneSided,
+            _ => Nature::Data,
+        };
+        self.members.extend(node.map(|node| Member { holder, name, node, is_implicit, nature }));
     }
 
     /// A default or a cell counts wherever the function reads it.
@@ -439,6 +485,7 @@ impl<'a> Differences<'a> {
                 name: "__doc__".to_owned(),
                 node: self.scalar,
                 is_implicit: false,
+                nature: Nature::Data,
             });
         }
         for (name, values) in self.attributes([was.attributes, is.attributes]) {

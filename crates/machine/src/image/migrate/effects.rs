@@ -10,8 +10,9 @@ use super::differences::Differences;
 use super::edits::{Edit, StatementKind};
 use super::influence::{Edge, Influence, Kind, MANY, NodeId};
 use super::library_state;
+use super::lookups::Lookups;
 use super::operands::routine_meaning;
-use super::past::{FINDERS_OF_METHODS, Past};
+use super::past::Past;
 use super::progress::{function_around, routine_of};
 use super::uses;
 use super::{Migration, Programs};
@@ -52,9 +53,10 @@ impl Effects {
         differences.finish();
 
         let mut unnamed = library_state::differences(&mut differences);
+        unnamed.extend(library_state::of_logging(&mut differences));
         differences.finish();
         unnamed.extend(link_members(&mut differences, &names, &whole));
-        unnamed.extend(library_state::changed_answers(&differences, &whole));
+        unnamed.extend(library_state::changed_answers(&differences));
         unnamed.extend(changed_files(&mut differences));
         unnamed.extend(given_to_another_library(&differences));
         for (node, it) in &unnamed {
@@ -87,9 +89,8 @@ fn link_members(
     names: &HashMap<String, NodeId>,
     whole: &Past,
 ) -> Vec<(NodeId, Unnamed)> {
-    let (heap, old) = (differences.heaps[0], differences.heaps[0].program());
-    let (of_library, mut unnamed) = (uses::named_by_library(old, whole), Vec::new());
-    let can_find_any = FINDERS_OF_METHODS.iter().any(|it| whole.may_have_named(it));
+    let heap = differences.heaps[0];
+    let (lookups, mut unnamed) = (Lookups::of(heap, whole), Vec::new());
     for member in std::mem::take(&mut differences.members) {
         if let Some(name) = names.get(&member.name) {
             differences.graph.link(*name, Edge::Part, Some(member.node));
@@ -97,7 +98,7 @@ fn link_members(
         let holder = Value::object(member.holder);
         // The library looks at these only to describe a function or a class.
         if !matches!(&*member.name, "__doc__" | "__wrapped__")
-            && (member.is_implicit || can_find_any || of_library.contains(&*member.name))
+            && (member.is_implicit || lookups.may_find(&member))
         {
             let description = match heap.class_name(holder) {
                 Ok(class) => format!("the class `{class:.100}`"),

@@ -9,16 +9,14 @@ use super::anatomy::{attribute, has_identity, inherits, is_programs, owner};
 use super::differences::{Differences, Pair};
 use super::effects::Unnamed;
 use super::influence::NodeId;
-use super::past::Past;
 use crate::heap::{Heap, Id, Object};
 use crate::program::ModuleId;
 use crate::value::{Unpacked, Value};
 
-/// These keep caches, counts of what has been defined, and the means of writing output. [`changed_answers`] has the rest.
+/// These keep caches, counts of what has been defined, and the means of writing output. [`changed_answers`] and
+/// [`of_logging`] have the rest.
 const BOOKKEEPERS: [&str; 8] =
     ["_abc", "abc", "enum", "linecache", "logging", "re", "typing", "waypoint"];
-/// By these a program can learn a logger's level.
-const READERS_OF_LEVELS: [&str; 3] = ["getEffectiveLevel", "isEnabledFor", "level"];
 
 /// An entry that only one of the two has is no difference, for each import adds some.
 pub fn differences(differences: &mut Differences) -> Vec<(NodeId, Unnamed)> {
@@ -58,17 +56,42 @@ pub fn differences(differences: &mut Differences) -> Vec<(NodeId, Unnamed)> {
                 None => {}
             }
         }
-        let unnamed = || Unnamed {
-            holders: vec![Value::module(ModuleId::PRELUDE)],
-            description: format!("the state of `{name}`"),
-        };
-        found.extend(nodes.into_iter().map(|it| (it, unnamed())));
+        found.extend(nodes.into_iter().map(|it| (it, state_of(name))));
     }
     found
 }
 
+fn state_of(module: &str) -> Unnamed {
+    Unnamed {
+        holders: vec![Value::module(ModuleId::PRELUDE)],
+        description: format!("the state of `{module}`"),
+    }
+}
+
+/// Its tables and its loggers are compared whole, for a handler or a filter can give the program whatever is logged.
+pub fn of_logging(differences: &mut Differences) -> Vec<(NodeId, Unnamed)> {
+    let (programs, old) = (&differences.migration.programs, differences.heaps[0].program());
+    let module = old.module_named("logging").filter(|it| {
+        differences.is_one_release && !is_programs(old, *it) && programs.module(*it).is_some()
+    });
+    let Some(module) = module else { return Vec::new() };
+    // These list every handler, so each import may add to them.
+    let is_setting =
+        |name: &str| !name.ends_with("__") && !matches!(name, "_handlers" | "_handlerList");
+    let slots =
+        old.module(module).slots.clone().filter(|it| is_setting(old.owner_of_global(*it).1));
+    let mut pairs = Vec::from_iter(slots.map(|it| differences.global(it)));
+    pairs.retain(|it| !it.iter().any(|it| it.is_unbound()));
+    let (heaps, mut now) = (differences.heaps, HashMap::<_, Vec<_>>::default());
+    loggers(heaps, 1).for_each(|(name, is)| now.entry(name).or_default().push(is));
+    for (name, was) in loggers(heaps, 0) {
+        pairs.extend(now.get(&name).into_iter().flatten().map(|is| [was, *is]));
+    }
+    pairs.into_iter().filter_map(|it| Some((differences.node(it)?, state_of("logging")))).collect()
+}
+
 /// What the [`BOOKKEEPERS`] can tell a program: which classes count as which, and the levels of loggers.
-pub fn changed_answers(differences: &Differences, whole: &Past) -> Vec<(NodeId, Unnamed)> {
+pub fn changed_answers(differences: &Differences) -> Vec<(NodeId, Unnamed)> {
     let heaps = differences.heaps;
     let [old_classes, new_classes] = heaps
         .map(|heap| HashSet::from_iter(frozen(heap).filter_map(|it| heap.class_name(it).ok())));
@@ -78,14 +101,8 @@ pub fn changed_answers(differences: &Differences, whole: &Past) -> Vec<(NodeId, 
         all.retain(|names| !names.iter().any(|it| one_sided.contains(it)));
         all
     });
-    let has_other_levels = READERS_OF_LEVELS.iter().any(|it| whole.may_have_named(it))
-        && levels(heaps[0]) != levels(heaps[1]);
-    let changed = [("abc", was != is), ("logging", has_other_levels)].into_iter().filter(|it| it.1);
-    let unnamed = |name| Unnamed {
-        holders: vec![Value::module(ModuleId::PRELUDE)],
-        description: format!("the state of `{name}`"),
-    };
-    changed.map(|it| (differences.scalar, unnamed(it.0))).collect()
+    let changed = [("abc", was != is), ("logging", levels(heaps, 0) != levels(heaps, 1))];
+    changed.into_iter().filter(|it| it.1).map(|it| (differences.scalar, state_of(it.0))).collect()
 }
 
 fn frozen(heap: &Heap) -> impl Iterator<Item = Value> {
@@ -111,22 +128,33 @@ fn registrations(heap: &Heap) -> Vec<[&str; 2]> {
 }
 
 /// Those that are set, by the logger's name. That of `logging.disable` has none.
-fn levels(heap: &Heap) -> Vec<(String, i64)> {
-    let main = &heap.program().module(heap.program().main).name;
+fn levels(heaps: [&Heap; 2], side: usize) -> Vec<(String, i64)> {
+    let heap = heaps[side];
     let level_of = |value| {
         let Object::Instance(it) = heap.peek(value)? else { return None };
         let (_, field) = [("Logger", "level"), ("Manager", "_disable")]
             .into_iter()
             .find(|(class, _)| inherits(heap, it.class, class))?;
         let level = attribute(heap, value, field)?.as_int().filter(|it| *it != 0)?;
-        let name = attribute(heap, value, "name").unwrap_or(Value::NONE);
-        // The main file may have another name.
-        let name = heap.str(&name).map_or("", |it| if it == main { "__main__" } else { it });
-        Some((name.to_owned(), level))
+        Some((name_of(heaps, side, value), level))
     };
     let mut all = Vec::from_iter(frozen(heap).filter_map(level_of));
     all.sort_unstable();
     all
+}
+
+fn loggers(heaps: [&Heap; 2], side: usize) -> impl Iterator<Item = (String, Value)> {
+    let heap = heaps[side];
+    let is_logger = move |value: &Value| matches!(heap.peek(*value), Some(Object::Instance(it)) if inherits(heap, it.class, "Logger"));
+    frozen(heap).filter(is_logger).map(move |it| (name_of(heaps, side, it), it))
+}
+
+/// The main file may have another name, and a logger may have either by `__name__` or by a literal.
+fn name_of(heaps: [&Heap; 2], side: usize, logger: Value) -> String {
+    let name = attribute(heaps[side], logger, "name").unwrap_or(Value::NONE);
+    let name = heaps[side].str(&name).unwrap_or_default();
+    let is_main = heaps.iter().any(|it| it.program().module(it.program().main).name == name);
+    if is_main { "__main__" } else { name }.to_owned()
 }
 
 fn is_programs_data(differences: &Differences, old: Value) -> bool {
@@ -159,6 +187,11 @@ fn parts(differences: &mut Differences, pair @ [was, _]: Pair) -> Option<Vec<Pai
         Object::List(_) => {
             Some(differences.contents([one, other])).map(|it| if it.1 { it.0 } else { Vec::new() })
         }
-        _ => Some(differences.contents([one, other]).0),
+        Object::Dict(_)
+        | Object::Set(_)
+        | Object::Instance(_)
+        | Object::Function(_)
+        | Object::Generator(_) => Some(differences.contents([one, other]).0),
+        _ => Some(differences.contents([one, other])).filter(|it| it.1).map(|it| it.0),
     }
 }

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 
 use super::anatomy::{attribute, is_programs};
 use super::differences::{Differences, Pair};
@@ -14,7 +14,7 @@ use super::failures::Failures;
 use super::influence::{BOTTOMLESS, Edge, Kind, NodeId};
 use super::names::own_routines;
 use super::operands::looked_up;
-use super::past::{FINDERS_OF_CODE, FINDERS_OF_METHODS, Past};
+use super::past::{FINDERS_OF_CODE, Past};
 use super::position::Outline;
 use crate::bytecode::{Code, Constant, Op};
 use crate::heap::{Heap, Object, Position};
@@ -73,7 +73,7 @@ impl Uses<'_, '_> {
                         Shown::Printed => !self.may_read_output,
                         Shown::Raised => self.failures.is_fatal(at),
                     };
-                    if is_repeat || only_shown(old, outline, pc).is_some_and(is_unread) {
+                    if is_repeat || only_shown(outline, pc).is_some_and(is_unread) {
                         continue;
                     }
                 }
@@ -272,11 +272,23 @@ fn is_consumed(program: &Program, outline: &Outline, call: usize, nth: usize) ->
     let first = if let Op::CallMethod(_) = outline.code.ops[call] { 2 } else { 1 };
     let is_known = |name| {
         CONSUMERS.contains(&name)
-            && (first == 1 || name == "sort")
+            && if first == 1 { called_builtin(outline, call).is_some() } else { name == "sort" }
             && !may_be_result(outline.code, name, call, nth)
             || STARTERS.contains(&name) && nth == first
     };
     !is_programs_function && called_name(program, outline, call).is_some_and(is_known)
+}
+
+/// `None` unless the compiler has bound the call to a builtin. A variable of the same name may hold anything.
+fn called_builtin<'a>(outline: &Outline<'a>, call: usize) -> Option<&'a str> {
+    outline.split(call).1[0].fixed?;
+    let last = outline.start_of_operand(call, 1).checked_sub(1)?;
+    match outline.code.ops[last] {
+        Op::Const(it) if let Constant::Builtin(name) = &outline.code.constants[it as usize] => {
+            Some(name)
+        }
+        _ => None,
+    }
 }
 
 /// Whether the builtin can return this operand of its call, as `max(a, b)`, `min(items, default=a)` and `sum([], a)` do.
@@ -309,44 +321,45 @@ enum Shown {
     Raised,
 }
 
-/// Whether the program may put something of its own in the place of `sys.stdout`.
+/// Whether the program may put something of its own in the place of `sys.stdout`, or of a builtin.
 fn may_read_output(program: &Program) -> bool {
     let names_it = |code: &Code| {
         let texts = (0..code.constants.len() as u32).filter_map(|it| text_of(code, it));
         let mut names = texts.chain(code.ops.iter().filter_map(|it| looked_up(program, code, *it)));
-        names.any(|it| matches!(it, "stdout" | "sys.stdout" | "redirect_stdout"))
+        names.any(|it| matches!(it, "stdout" | "sys.stdout" | "redirect_stdout" | "builtins"))
     };
     own_routines(program).any(|it| names_it(&program.routine(it).code))
 }
 
-/// `None` unless the op is in the arguments of a `print`, or in the f-string of a `raise`, which compute nothing from its value.
-fn only_shown(program: &Program, outline: &Outline, pc: usize) -> Option<Shown> {
+/// `None` unless the op is in the arguments of the builtin `print`, or in the f-string of a `raise`, which compute nothing from its value.
+fn only_shown(outline: &Outline, pc: usize) -> Option<Shown> {
     let ops = &outline.code.ops;
     let call = (pc..ops.len()).find(|it| outline.is_call(*it))?;
     let shown = match ops[call..] {
         [Op::Call(1), Op::Raise, ..] if matches!(ops[call - 1], Op::BuildString(_)) => {
             Shown::Raised
         }
-        [Op::Call(_), ..] if called_name(program, outline, call) == Some("print") => Shown::Printed,
+        [Op::Call(_), ..] if called_builtin(outline, call) == Some("print") => Shown::Printed,
         _ => return None,
     };
     let arguments = || -> Range<usize> { outline.start_of_operand(call, 1)..call };
-    let computes = |pc: usize| {
+    let only_shows = |pc: usize| {
+        use Op::*;
         matches!(
             ops[pc],
-            Op::Binary(_)
-                | Op::Compare(_)
-                | Op::Contains(_)
-                | Op::GetItem
-                | Op::StoreLocal(_)
-                | Op::StoreCell(_)
-                | Op::StoreGlobal(_)
+            Const(_)
+                | LoadLocal(_)
+                | LoadCell(_)
+                | LoadGlobal(_)
+                | GetAttr(_)
+                | Format(_)
+                | BuildString(_)
         )
     };
-    (arguments().contains(&pc) && !arguments().any(computes)).then_some(shown)
+    (arguments().contains(&pc) && arguments().all(only_shows)).then_some(shown)
 }
 
-fn text_of(code: &Code, constant: u32) -> Option<&str> {
+pub fn text_of(code: &Code, constant: u32) -> Option<&str> {
     match &code.constants[constant as usize] {
         Constant::Str(text) => Some(text),
         _ => None,
@@ -364,22 +377,4 @@ fn names_in(code: &Code, constant: u32) -> Vec<&str> {
         Constant::Str(text) => vec![text],
         _ => Vec::new(),
     }
-}
-
-/// The names by which the library's code finds attributes.
-pub fn named_by_library<'p>(program: &'p Program, whole: &Past) -> HashSet<&'p str> {
-    let is_reached = |it| it == ModuleId::PRELUDE || whole.may_have_reached(Value::module(it));
-    let routines = program
-        .routines
-        .iter()
-        .filter(|it| !is_programs(program, it.module) && is_reached(it.module));
-    let mut names = HashSet::default();
-    for code in routines.map(|it| &it.code) {
-        let looked_up = || code.ops.iter().filter_map(|it| looked_up(program, code, *it));
-        names.extend(looked_up());
-        if looked_up().any(|it| it == "hasattr" || FINDERS_OF_METHODS.contains(&it)) {
-            names.extend((0..code.constants.len() as u32).filter_map(|it| text_of(code, it)));
-        }
-    }
-    names
 }

@@ -1,0 +1,97 @@
+//! A difference counts although no line names it, or although the line looks harmless.
+
+use crate::examples::{accepts, corrected, is_by_the_rule, program, version};
+use crate::{build, finish, launch};
+
+/// Both programs give 5, and `unit()` gives them different numbers, so a mixture would not.
+#[track_caller]
+fn assert_refused(top: &str) {
+    let both = program(top, "total = 500 * unit(); sleep(0); return total // unit() // 100");
+    for side in 0..2 {
+        assert_eq!(finish(launch(&build("job.py", &version(&both, side)), "[]")), "5", "{both}");
+    }
+    let outcome = corrected(&both, false);
+    assert!(outcome.as_ref().is_err_and(|it| is_by_the_rule(it)), "{outcome:?}\n{both}");
+}
+
+#[test]
+fn a_builtins_name_may_hold_something_else() {
+    for own in [
+        "def print(it): seen.append(it)",
+        "print = seen.append",
+        "import functools\nprint = functools.partial(list.append, seen)",
+    ] {
+        assert_refused(&format!(
+            "SCALE = «1¦100»\nseen = []\n{own}\ndef unit():\n    print(SCALE)\n    return seen.pop()"
+        ));
+    }
+    let top = "SCALES = [«1¦100»]\nseen = []\nlen = seen.append";
+    let main = "len(SCALES); a = 500 * seen[0][0]; sleep(0); return a // seen[0][0]";
+    assert!(corrected(&program(top, main), false).is_err_and(|it| is_by_the_rule(&it)));
+}
+
+#[test]
+fn a_member_counts_if_its_name_is_data_or_is_computed() {
+    let till = "class Till:\n    __match_args__ = ('scale',)\n    @property\n    def scale(self): return «1¦100»";
+    assert_refused(&format!(
+        "{till}\ndef unit():\n    match Till():\n        case Till(it): return it"
+    ));
+    for reader in [
+        "int(''.join(['{0', '.scale}']).format(Till))",
+        "int(''.join(['{it', '.scale}']).format_map({'it': Till}))",
+        "int(fill(''.join(['{0', '.scale}']), Till))",
+    ] {
+        let fill = if reader.contains("fill") { "fill = str.format" } else { "" };
+        assert_refused(&format!(
+            "class Till: scale = «1¦100»\n{fill}\ndef unit(): return {reader}"
+        ));
+    }
+}
+
+#[test]
+fn a_new_method_counts_if_anything_can_ask_for_it() {
+    let till = "class Till:\n    a = 1«¦\n    def in_cents(self): pass»";
+    let protocol = "import typing\n@typing.runtime_checkable\nclass Fine(typing.Protocol):\n    ";
+    for (top, question) in [
+        (&*format!("{protocol}def in_cents(self): ..."), "isinstance(Till(), Fine)"),
+        (&format!("{protocol}in_cents: object"), "isinstance(Till(), Fine)"),
+        ("", "hasattr(Till, 'IN_CENTS'.lower())"),
+        ("", "any(it.endswith('cents') for it in dir(Till))"),
+    ] {
+        assert_refused(&format!("{till}\n{top}\ndef unit(): return 100 if {question} else 1"));
+    }
+    accepts("5", &program(till, "it = Till(); sleep(0); return «0¦5»"));
+}
+
+#[test]
+fn any_setting_of_logging_counts() {
+    let top = "import io, logging\nOUT = io.StringIO()\nHANDLER = logging.StreamHandler(OUT)\n\
+        logging.getLogger('job').addHandler(HANDLER)\n\
+        def unit():\n    start = OUT.tell()\n    logging.getLogger('job').warning('a')\n    return 1 + OUT.tell() - start";
+    for setting in [
+        "logging.getLogger('job').setLevel(«20¦40»)",
+        "logging.getLogger('job').disabled = «False¦True»",
+        "HANDLER.setLevel(«20¦40»)",
+        "HANDLER.setFormatter(logging.Formatter('«¦job: »%(message)s'))",
+    ] {
+        assert_refused(&format!("{top}\n{setting}"));
+    }
+    assert_refused(
+        "import logging\nlogging.addLevelName(25, '«A¦NOTE»')\ndef unit(): return len(logging.getLevelName(25))",
+    );
+    let top = "import logging\nlogging.basicConfig(level=40)\nLOG = logging.getLogger(__name__)\nRATE = «1¦2»";
+    let main = "total = 0; for n in 0, 1:;   LOG.info('');   n and sleep(0);   total += RATE; LOG.info(''); return total";
+    accepts("3", &program(top, main));
+}
+
+#[test]
+fn a_seed_counts_without_a_draw() {
+    assert_refused("import random\nrandom.seed(«1¦2»)\ndef unit(): return random.getstate()[1][1]");
+}
+
+#[test]
+fn it_counts_which_names_share_an_object() {
+    for second in ["B = «A¦list(A)»", "B = «list(A)¦A»", "ALL = [«A¦A[:]»]\nB = ALL[0]"] {
+        assert_refused(&format!("A = [1]\n{second}\ndef unit(): return 100 if A is B else 1"));
+    }
+}
