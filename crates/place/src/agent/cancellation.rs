@@ -62,6 +62,9 @@ pub enum Cancellation {
     ByHandle,
     /// The same for the handle of `main`, which cancels the launch. It needs format 15.
     MainCancelled,
+    /// Only marks the boundary of a caller whose hold a handle has ended, and which has yet to get its `Cancelled`.
+    /// The announcement may come after the end of its inner agent. It needs format 16.
+    DueByHandle,
 }
 
 /// A wait that a cancellation has ended. If the step finds that it is a cleanup's, it goes on. That happens only to a wait
@@ -121,7 +124,9 @@ impl Cancellation {
             Cancellation::MainFailed | Cancellation::KilledWithMain => {
                 ("Cancelled", "the launch's first agent failed")
             }
-            Cancellation::ByHandle => ("Cancelled", "the agent was cancelled through its handle"),
+            Cancellation::ByHandle | Cancellation::DueByHandle => {
+                ("Cancelled", "the agent was cancelled through its handle")
+            }
             Cancellation::MainCancelled => {
                 ("Cancelled", "the launch was cancelled through the handle of its first agent")
             }

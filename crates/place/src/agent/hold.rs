@@ -14,7 +14,7 @@ use waypoint_machine::{Answer, ProgramHash, program_named_in};
 use super::cancellation::Cancellation;
 use super::launch::Limits;
 use super::report::Report;
-use super::resident::{Resident, ResidentOption, Wait, Wakeup};
+use super::resident::{Boundary, Resident, ResidentOption, Wait, Wakeup};
 
 /// What becomes of an agent that fails.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -65,7 +65,25 @@ impl Release {
     }
 }
 
+impl Boundary {
+    /// Lets an agent that has had its handle's `Cancelled` get its launch's too.
+    pub(crate) fn forget_handle(&mut self) {
+        self.cancellation.take_if(|it| *it == Cancellation::ByHandle);
+    }
+}
+
 impl Resident {
+    /// If a caller's handle has ended the hold, `Cancelled` unwinds every agent from the innermost to that one.
+    pub(crate) fn pass_cancellation_inwards(&mut self) {
+        let Wait::Over(Wakeup::CallerCancelled(caller)) = self.wait else { return };
+        self.wait = Wait::Over(Wakeup::Cancelled(Cancellation::ByHandle));
+        let Some((_, callers)) = self.boundaries.split_last_mut() else { return };
+        for boundary in callers.iter_mut().skip_while(|it| it.agent != caller) {
+            boundary.forget_handle();
+            boundary.cancellation.get_or_insert(Cancellation::DueByHandle);
+        }
+    }
+
     /// If the wait that is over was a hold, goes back to the step that failed.
     pub(super) fn end_hold(&mut self) {
         let Wait::Over(answer) = &mut self.wait else { return };

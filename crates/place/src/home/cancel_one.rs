@@ -12,6 +12,7 @@ use super::parts::LaunchMut;
 use crate::agent::cancellation::Cancellation;
 use crate::agent::hold::Hold;
 use crate::agent::report::Report;
+use crate::agent::resident::Wakeup;
 use crate::common::version::VERSION_16;
 use crate::ids::AgentId;
 
@@ -65,6 +66,49 @@ impl LaunchMut<'_> {
         if !is_interrupted || matches!(wait, Some((Wants::Retry(_) | Wants::Credit, _))) {
             effects.cancellations.push((Some(agent), Cancellation::ByHandle));
         }
+        if wait.is_none() && self.is_held() && effects.version >= VERSION_16 {
+            self.end_hold_of_caller(agent, effects);
+        }
+    }
+
+    /// A caller is held with its inner agents, and can get its `Cancelled` only through them. So they are cancelled too.
+    fn end_hold_of_caller(&mut self, caller: AgentId, effects: &mut Effects) {
+        let inner = self.held_inside(caller);
+        let Some(&failed) = inner.last() else { return };
+        let Some(member) = self.members().get(failed).filter(|it| !it.is_unwinding) else { return };
+        let Some(Wants::Retry(cause)) = member.wants() else { return };
+        if let Some(hold) = self.hold_of(cause, failed) {
+            self.report_unrepaired(failed, &hold, Cancellation::ByHandle, effects);
+        }
+        self.change_cancelled_agents(|all| all.extend(&inner));
+        effects.cancellations.extend(inner.iter().map(|it| (Some(*it), Cancellation::ByHandle)));
+        self.wake(failed, Wakeup::CallerCancelled(caller), effects);
+    }
+
+    /// The inner agents with which this caller is held, outermost first. Each is a child of the one before it, and none has
+    /// a machine of its own.
+    fn held_inside(&self, caller: AgentId) -> Vec<AgentId> {
+        let mut paths = vec![Vec::new()];
+        while let Some(path) = paths.pop() {
+            let parent = path.last().copied().unwrap_or(caller);
+            for child in (1..).map(|number| parent.child(number)) {
+                let Some(member) = self.members().get(child) else { break };
+                if !member.has_mailbox() || self.machines().get(child).is_some() {
+                    continue;
+                }
+                let path = [&path[..], &[child]].concat();
+                match &member.waiter {
+                    None => paths.push(path),
+                    Some(it)
+                        if matches!(it.wants, Wants::Retry(_)) && !path.contains(&it.machine) =>
+                    {
+                        return path;
+                    }
+                    Some(_) => {}
+                }
+            }
+        }
+        Vec::new()
     }
 
     /// The cancellation that ends the agent's hold, if any does.

@@ -277,6 +277,9 @@ impl State {
         {
             Arc::make_mut(&mut resident).options.push(ResidentOption::Retried);
         }
+        if resident.held.is_some() {
+            Arc::make_mut(&mut resident).pass_cancellation_inwards();
+        }
         if resident.held.is_some() && self.version >= crate::common::version::VERSION_15 {
             Arc::make_mut(&mut resident).leave_cancellation_to_step();
         }

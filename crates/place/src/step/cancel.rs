@@ -17,6 +17,7 @@ use super::pause::Pending;
 use super::run::{Next, Run};
 use super::{AgentStep, Dropped, Effects};
 use crate::agent::cancellation::{Cancellation, InterruptedWait};
+use crate::agent::hold::OnFailure;
 use crate::agent::post::{End, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::{Boundary, Form, Resident, ResidentOption, Wait, Wakeup};
@@ -128,7 +129,7 @@ impl AgentStep {
             && !effects.posts.is_empty()
         {
             let innermost = effects.resident.boundaries.last();
-            let unwinding = innermost.filter(|it| it.cancellation.is_some()).map(|it| it.agent);
+            let unwinding = innermost.filter(|it| it.is_spared()).map(|it| it.agent);
             effects.posts.insert(0, Post::Cancelled { reason, unwinding });
         }
     }
@@ -178,8 +179,11 @@ impl Run<'_> {
 
     /// How the caller of `agent(f)` goes on, now that `f` has ended. `has_unwound` is set if `Cancelled` ended it.
     pub(super) fn answer_to_caller(&mut self, has_unwound: bool) -> Answer {
+        let caller = self.effects.resident.boundaries.last();
+        let is_due = caller.is_some_and(|it| it.cancellation == Some(Cancellation::DueByHandle));
         match self
             .due_cancellation()
+            .or(is_due.then_some(Cancellation::ByHandle))
             .filter(|_| has_unwound && !self.machine.is_called_by_cleanup())
         {
             Some(cancellation) => Answer::Unwound(mark(&mut self.effects.resident, cancellation)),
@@ -255,6 +259,18 @@ impl Run<'_> {
             }
         }
         Err(dropped("MachineFault", "the machine did not enter the boundary that it asked for"))
+    }
+
+    /// For a failure. If it is a handle's `Cancelled` that was on its way through a cleanup when the agent's hold was given up,
+    /// the agent needs no second one, and ends by the first. This place may have yet to hear of the launch's cancellation.
+    pub(super) fn recall_handle(&mut self, failure: &Failure) {
+        if self.step.resident.terms.on_failure == OnFailure::Hold
+            && (&*failure.kind, &*failure.message) == Cancellation::ByHandle.describe()
+            && self.machine.has_failed_with_cancelled()
+            && let Some(agent) = self.effects.resident.boundaries.last_mut()
+        {
+            agent.cancellation.get_or_insert(Cancellation::ByHandle);
+        }
     }
 
     /// Keeps [`Run::as_cancelled`] from taking a program's own class of that name for ours.

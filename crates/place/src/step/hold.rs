@@ -38,10 +38,21 @@ impl AgentStep {
         // Only the home lets a handle end a hold, since it must then report the failure.
         let is_retry_final = self.goes_on_after_cancellation()
             && self.resident.cancellation_after_cleanup().is_none();
-        if self.resident.options.contains(&ResidentOption::Retried) && !is_retry_final {
+        let is_retried = self.resident.options.contains(&ResidentOption::Retried);
+        if cancellation.of_launch().is_some() && is_retried || self.gives_up_cleanup() {
+            // The callers are held too, and must not go on as if their calls had been made.
+            self.resident.boundaries.iter_mut().rev().skip(1).for_each(Boundary::forget_handle);
+        }
+        if is_retried && !is_retry_final {
             let is_in_cleanup = !cancellation.kills() && self.begins_in_cleanup();
             self.resident.cancel_retry(cancellation, is_in_cleanup);
         }
+    }
+
+    /// Whether the launch's cancellation has ended a hold, and `Cancelled` must wait for the end of a cleanup.
+    pub(super) fn gives_up_cleanup(&self) -> bool {
+        self.resident.cancellation_after_cleanup().is_some()
+            && self.cancellation.and_then(Cancellation::of_launch).is_some()
     }
 
     /// The effects of a step that is dropped, and whose machine then waits to be retried.
@@ -69,7 +80,11 @@ impl AgentStep {
         if wakeup.drops_a_boundary()
             && let Ok(Some(image)) = catch_unwind(AssertUnwindSafe(without_it))
         {
-            (resident.form, wakeup) = (Form::Image(image), Wakeup::Start);
+            resident.form = Form::Image(image);
+            wakeup = match (wakeup, agent.known_cancellation()) {
+                (Wakeup::Answer(Answer::Unwound(_)), Some(reason)) => Wakeup::Cancelled(reason),
+                _ => Wakeup::Start,
+            };
         }
         resident.options = Vec::from_iter(
             (is_in_cleanup && version >= VERSION_14).then_some(ResidentOption::InCleanup),

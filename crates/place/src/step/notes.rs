@@ -21,7 +21,11 @@ impl AgentStep {
         let boundary = self.resident.boundaries.last().filter(|_| self.is_traced())?;
         let Wait::Over(wakeup) = &self.resident.wait else { return None };
         let happening = match wakeup {
-            Wakeup::Start | Wakeup::Cancelled(_) | Wakeup::Interrupted(..) | Wakeup::Stranded => {
+            Wakeup::Start
+            | Wakeup::Cancelled(_)
+            | Wakeup::CallerCancelled(_)
+            | Wakeup::Interrupted(..)
+            | Wakeup::Stranded => {
                 return None;
             }
             Wakeup::Answer(Answer::Arrived) => {

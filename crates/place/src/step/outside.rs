@@ -92,7 +92,7 @@ impl Run<'_> {
         let boundary = self.innermost()?;
         boundary.outside_calls += u64::from(!keeps_its_key);
         let (agent, count) = (boundary.agent, boundary.outside_calls);
-        let is_interruptible = !boundary.is_server && boundary.cancellation.is_none();
+        let is_interruptible = !boundary.is_server && !boundary.is_spared();
         let is_interruptible = is_interruptible && !self.machine.is_cleaning_up();
         // A restored agent may take another course. Its other calls must then not pass for repeats.
         let purpose = match &request {

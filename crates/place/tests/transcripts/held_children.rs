@@ -74,6 +74,110 @@ def main(): it = spawn(child); sleep(1); it.cancel(); it.join()"
     }
 }
 
+/// `take` fails after its wait, and so holds `child`, and whoever is between them.
+fn with_inner_agent(wait: &str, child: &str, main: &str) -> World {
+    holding(&format!(
+        "
+from waypoint import me, send
+def take():
+    {wait}
+    stock.add('shelf', -5 * stock.get('rate'))
+def book(): agent(take); stock.add('van', 5)
+def catch():
+    try: receive()
+    except Cancelled: pass
+def child(parent):
+    {child}
+def main():
+    it = spawn(child, me()); sleep(1)
+    {main}"
+    ))
+}
+
+fn give_up(world: &mut World) -> Vec<String> {
+    world.pass(10.0);
+    assert!(listed(world, None).is_some());
+    world.ask(HOME, Command::Cancel(the_launch()));
+    Vec::from_iter(failures(&world.finish()).iter().map(|it| it.to_string()))
+}
+
+#[test]
+fn giving_up_a_caller_that_has_caught_its_cancelled_books_nothing() {
+    for wait in ["sleep(0)", "try: pass\n    finally: sleep(1)"] {
+        for child in ["catch(); book()", "catch(); agent(book); stock.add('van', 1)"] {
+            let mut world = with_inner_agent(wait, child, "it.cancel(); it.join()");
+            give_up(&mut world);
+            assert_eq!([world.row(HOME, "shelf"), world.row(HOME, "van")], [None, None], "{child}");
+        }
+    }
+}
+
+#[test]
+fn a_caller_that_is_given_up_in_its_undo_ends_by_its_first_cancelled() {
+    let child = "try: receive()\n    finally: agent(take); stock.add('undone', 1)";
+    let mut world = with_inner_agent("sleep(0)", child, "it.cancel()");
+    assert_eq!(give_up(&mut world), ["TypeError"]);
+    assert_eq!(world.row(HOME, "undone"), Some(json!(1)));
+}
+
+#[test]
+fn an_agent_that_is_given_up_in_a_long_cleanup_gets_its_second_cancelled() {
+    let child = "catch()\n    try: pass\n    finally: sleep(1); stock.get('rate') + 1; sleep(1)\n    sleep(1); stock.add('van', 5)";
+    let mut world = with_inner_agent("pass", child, "it.cancel()");
+    world.pass(10.0);
+    mend(&mut world, HOME, "rate");
+    give_up(&mut world);
+    assert_eq!(world.row(HOME, "van"), None);
+}
+
+#[test]
+fn the_handle_of_a_held_caller_ends_its_hold() {
+    for wait in ["sleep(0)", "try: sleep(0)\n    except Cancelled: sleep(1); raise"] {
+        for (child, handle, van) in [
+            ("book()", "it", None),
+            ("travel('b'); book()", "it", None),
+            ("agent(book); stock.add('van', 1)", "it", None),
+            (
+                "agent(lambda: (send(parent, me()), sleep(0), book())); stock.add('van', 1)",
+                "receive()",
+                Some(json!(1)),
+            ),
+        ] {
+            let mut world = with_inner_agent(wait, child, &format!("{handle}.cancel()"));
+            assert_eq!(failures(&world.finish()), ["TypeError"], "{child}");
+            assert_eq!([world.row(HOME, "van"), world.row(B, "van")], [van, None], "{child}");
+        }
+    }
+}
+
+#[test]
+fn a_handle_ends_no_hold_of_a_cleanup_or_of_another_machine() {
+    for child in [
+        "try: pass\n    finally: book()",
+        "spawn(book); receive()",
+        "spawn(take); agent(sleep, 5)",
+        "spawn(book); agent(sleep, 5)",
+    ] {
+        let mut world = with_inner_agent("sleep(0)", child, "it.cancel()");
+        world.pass(10.0);
+        mend(&mut world, HOME, "rate");
+        retry(&mut world, 1);
+        assert_eq!(failures(&world.finish()), [""; 0], "{child}");
+        assert_eq!(world.row(HOME, "shelf"), Some(json!(-5)), "{child}");
+    }
+}
+
+#[test]
+fn a_retry_raises_a_callers_cancelled_again() {
+    let child = "try: book()\n    except Cancelled: stock.add('undone', stock.get('rate') + 0)";
+    let mut world = with_inner_agent("sleep(0)", child, "it.cancel()");
+    world.pass(10.0);
+    mend(&mut world, HOME, "rate");
+    retry(&mut world, 1);
+    assert_eq!(failures(&world.finish()), ["TypeError"]);
+    assert_eq!([world.row(HOME, "van"), world.row(HOME, "undone")], [None, Some(json!(1))]);
+}
+
 #[test]
 fn a_child_that_its_cancellation_ends_is_not_held() {
     let source = "
