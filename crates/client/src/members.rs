@@ -74,6 +74,11 @@ impl Client {
     /// Returns the cluster map, refreshed from the first node to answer if any does.
     pub async fn map(&self) -> ClusterMap {
         self.refresh_map().await;
+        self.known_map()
+    }
+
+    /// Asks no node. Each answer says which map its node has, and the client then fetches a newer one.
+    pub fn known_map(&self) -> ClusterMap {
         self.nodes.map_cache().map.clone()
     }
 

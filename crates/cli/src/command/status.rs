@@ -48,7 +48,7 @@ impl Status {
                 false => describe(status, if self.all { usize::MAX } else { ROWS_MAX }),
             })?;
             if is_any_up {
-                super::placement::warn_of_crowding(&client.map().await);
+                super::placement::warn_of_crowding(&client.known_map());
                 return Ok(());
             }
             let silence = "no node of the cluster answers: start its nodes, or check the network";
