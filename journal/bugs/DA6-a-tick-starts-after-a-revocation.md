@@ -10,6 +10,4 @@ The manual says that ticks are skipped while the owner has no valid token. Relea
 **Fix.** A run that waits is a tick that waits, and `review_waiting` applies the same rules to it: without a token it is missed, and otherwise it takes the token's tables and is cut to its ceilings.
 Both `advance` and `decide` call that, so the order is fixed only by the leave to make the batch. A restored cluster has no tokens yet, so nothing is missed there before `cluster resume`.
 
-**Cost.** A budget that was cut while the tick waited does not grow again with a wider token.
-
 **Test.** `a_tick_that_waits_for_its_place_goes_by_the_token_of_the_moment_until_it_has_begun`, in `crates/schedule/src/tests.rs`, and `held_up_ticks:revoked-while-the-place-is-down` in `tests/cases/`. In its control the place serves.

@@ -8,10 +8,9 @@ Independent testers (models) left these. Only one section is confirmed on real p
 - **Nodes:** 11 recorded runs with 217 faults and 693,300 steps at busy places broke no promise. Nobody confirmed that the beat, the heavy leader's thread or the steering of workers was active in them. No rolling upgrade ran on that build.
 - **On 22a3c9ae, at a load of 18 to 52:** 10 recorded runs with 704 faults broke no promise. They had 3,278 ticks, rolls from 0.4 and back, and about 618,000 steps at busy places. `status` took at most 3.9 s, and `list --label` 10 s. Starved runs had shown 7.4 s, missed ticks and a `list` of 150 s.
 
-## Confirmed on 22a3c9ae, and still without a case
+## Confirmed on 22a3c9ae
 
-- **`status` can take 6.5 s,** where 0.4 takes 4.3 (3 of 3). Pause three nodes of five, and the other two 3.3 s into the command. After its budget, `cli/src/command/status.rs` calls `client.map()` for `warn_of_crowding`, which refreshes the map for up to 3 s more.
-- **A waiting tick keeps an older token's lower ceiling,** and fails with `BudgetExceeded` (2 of 2, and in 0.4). Give its owner a token with more fuel while its place is down. `Grant::apply_to` cuts `order.limits` in place.
+- [DC1](DC1-status-outlasts-its-bound.md) and [DC2](DC2-a-waiting-tick-keeps-an-old-ceiling.md).
 - **PY10's first script hangs again** (2 of 2, in its fifth and seventh run). The project's own test of it passes. It is not traced.
 
 ## To repeat on a quiet machine

@@ -31,6 +31,9 @@ pub struct Run {
     /// waits, and can be skipped. This needs format 16.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) begin_by: Option<i64>,
+    /// The limits before any token's ceilings, for as long as it waits. This needs format 16.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) wanted: Option<Limits>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -102,7 +105,7 @@ impl Run {
 
     pub(crate) fn begin(&mut self, now: i64) {
         if self.begin_by.take().is_some() {
-            self.span = Some((now, now));
+            (self.span, self.wanted) = (Some((now, now)), None);
         }
     }
 

@@ -89,7 +89,9 @@ impl Schedule {
     /// For a cluster that has yet to switch to format 16.
     pub fn keep_to_format_15(&mut self) {
         self.missed.clear();
-        self.runs.iter_mut().for_each(|run| (run.span, run.begin_by) = (None, None));
+        self.runs
+            .iter_mut()
+            .for_each(|run| (run.span, run.begin_by, run.wanted) = (None, None, None));
         self.expiries = self.expiries.iter().map(|it| it.without_timer()).collect();
     }
 

@@ -274,6 +274,7 @@ fn a_tick_that_waits_for_its_place_goes_by_the_token_of_the_moment_until_it_has_
         let ceilings = Limits { fuel: Some(fuel), ..Limits::default() };
         World { grant: Some(Grant { ceilings, tables: Some(Vec::new()) }), ..world(11) }
     };
+    waiting.advance(&narrow(5));
     for fuel in [7, 3] {
         assert_eq!(waiting.decide(10, &Batch::Unused, &narrow(fuel)), Some(Errand::MakeBatch));
         let order = waiting.runs[0].order.as_ref().unwrap();

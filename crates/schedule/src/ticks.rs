@@ -125,7 +125,8 @@ impl Schedule {
         for run in waiting.filter(|_| world.may_start) {
             match (&world.grant, &mut run.order) {
                 (Some(grant), Some(order)) if run.begin_by >= Some(world.now) => {
-                    grant.apply_to(order)
+                    order.limits = run.wanted.unwrap_or(order.limits);
+                    grant.apply_to(order);
                 }
                 _ => lapsed.push(run.due),
             }
@@ -252,6 +253,7 @@ impl Schedule {
             tables: None,
             on_failure: settings.on_failure,
         };
+        let wanted = Some(order.limits);
         grant.apply_to(&mut order);
         let (late_after, keep, order) = (settings.late_after, settings.keep, Some(order));
         self.runs.push(Run {
@@ -262,6 +264,7 @@ impl Schedule {
             keep,
             span: Some((world.now, world.now)),
             begin_by: Some(begin_by),
+            wanted,
             ..Run::default()
         });
     }
