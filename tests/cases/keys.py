@@ -30,13 +30,17 @@ class Ledger(BaseHTTPRequestHandler):
         self.end_headers()
 
 
-def restore(stage, backup):
+def start_from(stage, backup):
     stage.kill(*stage.nodes)
     for folder in [stage._config, *stage.folder.glob("n*.data"), *stage.folder.glob("n*.config")]:
         shutil.rmtree(folder)
     options = ["--from", backup, "--nodes", len(stage.nodes), "--base-port", stage._base_port]
     succeeded(waypoint("cluster", "restore", stage._config, *options))
     stage.restart(*stage.nodes)
+
+
+def restore(stage, backup):
+    start_from(stage, backup)
     resumed = stage.attempt("cluster", "resume", timeout_s=40)
     succeeded(resumed)
     require("another body" in resumed.stderr, f"`cluster resume` does not warn of the keys: {resumed.stderr}")

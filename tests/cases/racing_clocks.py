@@ -7,8 +7,8 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 
-from harness import main, require, wait_until
-from known import shim
+from harness import main, require
+from shared_times import skew_depot_1
 from stage import Stage, run_cases
 
 PROGRAM = """
@@ -28,17 +28,7 @@ SLACK_S = 3
 
 def clocks_keep_pace(ahead_s):
     with Stage(3, 2) as stage:
-        stage.environment["n1"] = {
-            "LD_PRELOAD": shim(stage.folder, "-DCLOCK"),
-            "CLOCK_AHEAD_S": str(ahead_s),
-        }
-        stage.terminate("n1")
-        stage.heal()
-        wait_until(
-            lambda: [it["leader"] for it in stage.status()["places"]] == ["n0", "n1"],
-            "n1 leads depot-1",
-            90,
-        )
+        skew_depot_1(stage, ahead_s)
         (program := stage.folder / "job.py").write_text(PROGRAM)
         began = time.monotonic()
         stage.launch(program, "b", [{"id": "a", "place": "depot-0", "args": [TRIPS]}])

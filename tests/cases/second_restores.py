@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 """A cluster that is restored from the backup of a restored one. Arguments name the cases to run."""
 
-import shutil
 import sys
 from functools import partial
 from pathlib import Path
@@ -9,7 +8,8 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "promises"))
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 
-from harness import main, require, succeeded, to_lines, waypoint
+from harness import main, require, to_lines
+from keys import start_from
 from postgres import URL, Postgres
 from stage import Stage, run_cases
 
@@ -28,12 +28,7 @@ def main():
 
 
 def restore(stage, backup):
-    stage.kill(*stage.nodes)
-    for folder in [stage._config, *stage.folder.glob("n*.data"), *stage.folder.glob("n*.config")]:
-        shutil.rmtree(folder)
-    options = ["--from", backup, "--nodes", len(stage.nodes), "--base-port", stage._base_port]
-    succeeded(waypoint("cluster", "restore", stage._config, *options))
-    stage.restart(*stage.nodes)
+    start_from(stage, backup)
     stage.command("status", "--wait", timeout_s=40)
     stage.command("resource", "resume", "erp", "--place", "depot-0")
 

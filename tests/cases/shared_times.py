@@ -29,19 +29,23 @@ def main(agents, events):
 """
 
 
+def skew_depot_1(stage, ahead_s):
+    stage.environment["n1"] = {
+        "LD_PRELOAD": shim(stage.folder, "-DCLOCK"),
+        "CLOCK_AHEAD_S": str(ahead_s),
+    }
+    stage.terminate("n1")
+    stage.heal()
+    wait_until(
+        lambda: [it["leader"] for it in stage.status()["places"]] == ["n0", "n1"],
+        "n1 leads depot-1",
+        90,
+    )
+
+
 def every_row_is_kept(ahead_s, events):
     with Stage(3, 2) as stage:
-        stage.environment["n1"] = {
-            "LD_PRELOAD": shim(stage.folder, "-DCLOCK"),
-            "CLOCK_AHEAD_S": str(ahead_s),
-        }
-        stage.terminate("n1")
-        stage.heal()
-        wait_until(
-            lambda: [it["leader"] for it in stage.status()["places"]] == ["n0", "n1"],
-            "n1 leads depot-1",
-            90,
-        )
+        skew_depot_1(stage, ahead_s)
         (program := stage.folder / "job.py").write_text(PROGRAM)
         stage.launch(program, "b", [{"id": "a", "place": "depot-1", "args": [AGENTS, events]}])
         outcome = stage.results("b", timeout_s=60)["a"]
