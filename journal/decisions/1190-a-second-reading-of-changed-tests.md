@@ -7,7 +7,7 @@ It also read the five changes that [1002](1002-a-second-reading-of-changed-tests
 
 | test | was the old test wrong? | what is no longer checked | the smallest edit |
 |---|---|---|---|
-| `regressions/zones.rs`: two tests of the 2 s bound became one expected failure | No. The second failed only when it met the known issue. | A panic in the first scene skips the second. No test that must pass has a bound under 9 s, so a write could go from 2 s to 8 s unseen. | Run both scenes as ordinary tests too, with a bound just above what they take. |
+| `regressions/zones.rs`: two tests of the 2 s bound became one expected failure | No. The second failed only when it met the known issue. | A panic in the first scene skips the second. No test that must pass has a bound under 9 s, so a write could go from 2 s to 8 s unseen. | Run both scenes as ordinary tests too, with a bound just above what they take. They now have 5 s. |
 | The judge of a repeated `schedule delete` | Yes. A first try that has deleted the schedule makes the second find none. | Any first try excuses it, even one that found no schedule either. A schedule that vanished just before its deletion would pass. `table drop` has the same gap. | In `was_dropped_by_a_first_try`, require that the first try's error lacks those words. |
 
 ## As strict, but with a gap

@@ -6,8 +6,8 @@ use waypoint_node::Response;
 use super::*;
 
 const ZONES: u32 = 3;
-/// A place must go on with the two replicas that it has left.
-const BEFORE_A_REPLACEMENT: Duration = Duration::from_secs(9);
+/// Just above what the known issue costs, and before any replacement: a place must go on with two replicas.
+const AT_WORST: Duration = Duration::from_secs(5);
 
 fn entry(number: u32, zone: u32) -> waypoint_node::NodeEntry {
     waypoint_node::NodeEntry { zone: Some(zone.to_string()), ..node_entry(number) }
@@ -65,12 +65,12 @@ async fn lose_each_zone_after_changes(sim: &Sim, limit: Duration) -> Checked {
 
 #[test]
 fn every_place_serves_every_node_through_the_loss_of_a_zone() {
-    run(racks, async |sim| lose_each_zone(sim, &[], BEFORE_A_REPLACEMENT).await);
+    run(racks, async |sim| lose_each_zone(sim, &[], AT_WORST).await);
 }
 
 #[test]
 fn that_holds_after_an_addition_a_removal_and_a_replacement() {
-    run(racks, async |sim| lose_each_zone_after_changes(sim, BEFORE_A_REPLACEMENT).await);
+    run(racks, async |sim| lose_each_zone_after_changes(sim, AT_WORST).await);
 }
 
 /// Only some runs show the issue, and any change to the protocol moves which. So both scenes share one test.
