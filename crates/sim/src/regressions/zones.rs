@@ -6,8 +6,8 @@ use waypoint_node::Response;
 use super::*;
 
 const ZONES: u32 = 3;
-/// Just above what the known issue costs, and before any replacement: a place must go on with two replicas.
-const AT_WORST: Duration = Duration::from_secs(5);
+/// This is long before a replacement, so a place must go on with the two replicas that it has left.
+const WRITE_LIMIT: Duration = Duration::from_secs(2);
 
 fn entry(number: u32, zone: u32) -> waypoint_node::NodeEntry {
     waypoint_node::NodeEntry { zone: Some(zone.to_string()), ..node_entry(number) }
@@ -21,7 +21,7 @@ fn racks() -> Scenario {
     Scenario { map: Arc::new(map), settings, ..calm }
 }
 
-async fn lose_each_zone(sim: &Sim, dead: &[NodeId], limit: Duration) -> Checked {
+async fn lose_each_zone(sim: &Sim, dead: &[NodeId]) -> Checked {
     for zone in 0..ZONES {
         let map = sim.map();
         let is_in_zone = |it: &NodeId| {
@@ -31,7 +31,7 @@ async fn lose_each_zone(sim: &Sim, dead: &[NodeId], limit: Duration) -> Checked 
         nodes.iter().try_for_each(|node| sim.world().stop(*node, Stop::PowerLost))?;
         let write = async |(node, place): (NodeId, PlaceId)| {
             let write = Request::Command { place, command: Command::OpenSession };
-            let answer = sim.ask(node, write, limit).await;
+            let answer = sim.ask(node, write, WRITE_LIMIT).await;
             let is_done = matches!(answer, Some(Response::Reply(Reply::Session(_))));
             require!(is_done, "{place:?} has stopped for {node} with zone {zone}: {answer:?}");
             Ok(())
@@ -49,7 +49,7 @@ async fn lose_each_zone(sim: &Sim, dead: &[NodeId], limit: Duration) -> Checked 
     Ok(())
 }
 
-async fn lose_each_zone_after_changes(sim: &Sim, limit: Duration) -> Checked {
+async fn lose_each_zone_after_changes(sim: &Sim) -> Checked {
     let map = edit(sim, Edit::AddNode(entry(9, 1))).await?;
     sim.world().host(NodeId(9)).first_map = Some(map);
     sim.world().start(NodeId(9))?;
@@ -60,23 +60,15 @@ async fn lose_each_zone_after_changes(sim: &Sim, limit: Duration) -> Checked {
     sim.world().stop(NodeId(6), Stop::PowerLost)?;
     wait_until(sim, "n6 is marked as down", || sim.map().down.contains(&NodeId(6))).await?;
     wait_until_arranged(sim).await?;
-    lose_each_zone(sim, &[N0, NodeId(6)], limit).await
+    lose_each_zone(sim, &[N0, NodeId(6)]).await
 }
 
 #[test]
 fn every_place_serves_every_node_through_the_loss_of_a_zone() {
-    run(racks, async |sim| lose_each_zone(sim, &[], AT_WORST).await);
+    run(racks, async |sim| lose_each_zone(sim, &[]).await);
 }
 
 #[test]
 fn that_holds_after_an_addition_a_removal_and_a_replacement() {
-    run(racks, async |sim| lose_each_zone_after_changes(sim, AT_WORST).await);
-}
-
-/// Only some runs show the issue, and any change to the protocol moves which. So both scenes share one test.
-#[test]
-#[should_panic(expected = "has stopped for")]
-fn known_issue_a_write_that_is_sent_as_a_zone_is_lost_takes_under_two_seconds() {
-    run(racks, async |sim| lose_each_zone(sim, &[], 2 * SECOND).await);
-    run(racks, async |sim| lose_each_zone_after_changes(sim, 2 * SECOND).await);
+    run(racks, async |sim| lose_each_zone_after_changes(sim).await);
 }

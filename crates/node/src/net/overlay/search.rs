@@ -6,7 +6,7 @@
 //!
 //! 1. Ping the usual path in each lane that is in use, and the detour if there is one.
 //! 2. Ping through the other relay. If that answers first, use it instead.
-//! 3. Ping through neighbours of either end. The first path to answer becomes the detour. This finds
+//! 3. Ping the usual path again, and through neighbours of either end. The first path to answer becomes the detour. This finds
 //!    any leader that has a quorum, because such a leader can talk to one of its neighbours.
 //!
 //! A link may lose only large packets, as one with a wrong MTU does. So a detour that answers is pinged
@@ -210,14 +210,6 @@ impl Overlay {
             Lane::Bulk => self.is_bulk_in_use(now, node),
         };
         let silent_lanes: Vec<Lane> = Lane::ALL.into_iter().filter(is_in_use).collect();
-        for &lane in &silent_lanes {
-            let path = if lane == Lane::Normal { usual_path } else { Path::direct(self.me, node) };
-            // Padding that is lost would hold up the pings of the failure detector.
-            self.ping(path, now, Some(lane), is_padded && lane != Lane::Control, outbox);
-        }
-        if let Some(detour) = detour {
-            self.ping(detour, now, None, true, outbox);
-        }
         let next_step = Step::TryOtherRelay;
         let search = Search {
             began_at: now,
@@ -228,7 +220,21 @@ impl Overlay {
             has_detour: false,
             next_step,
         };
+        self.ping_silent_lanes(&search, outbox);
+        if let Some(detour) = detour {
+            self.ping(detour, now, None, true, outbox);
+        }
         self.schedule(search, now + self.stretched(self.late_after()));
+    }
+
+    fn ping_silent_lanes(&self, search: &Search, outbox: &mut Outbox) {
+        let (usual_path, direct) = (search.usual_path, Path::direct(self.me, search.usual_path.to));
+        for &lane in &search.silent_lanes {
+            let path = if lane == Lane::Normal { usual_path } else { direct };
+            // Padding that is lost would hold up the pings of the failure detector.
+            let is_padded = search.is_padded && lane != Lane::Control;
+            self.ping(path, search.began_at, Some(lane), is_padded, outbox);
+        }
     }
 
     fn is_bulk_in_use(&self, now: Moment, node: NodeId) -> bool {
@@ -269,6 +275,8 @@ impl Overlay {
                 (Step::End, now + PAUSE)
             }
             Step::TryDetours => {
+                // A node that has come back since the first pings would otherwise get a detour.
+                self.ping_silent_lanes(&search, outbox);
                 for path in self.detours_to(usual_path.to, living()) {
                     self.ping(path, began_at, None, false, outbox);
                 }
