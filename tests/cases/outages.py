@@ -18,7 +18,10 @@ def token_without(*zone):
         done = stage.attempt("token", "create", "ann", timeout_s=30)
         require(done.returncode == 0, f"`token create` gave {done.returncode}: {last_line(done.stderr)}")
         stage.command("batches", "--token", done.stdout.strip())
-        return "the token was made, and works"
+        revoked = stage.attempt("token", "revoke", "ann", timeout_s=30)
+        named = revoked.returncode == 1 and ", ".join(zone) in revoked.stderr
+        require(named, f"`token revoke` gave {revoked.returncode}: {last_line(revoked.stderr)}")
+        return "the token was made and works, and its revocation names the silent nodes"
 
 
 def results_without(*nodes):

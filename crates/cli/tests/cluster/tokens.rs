@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use tempfile::TempDir;
 
-use crate::harness::{Cluster, Run, Running, launches, run, text, wait_until};
+use crate::harness::{Cluster, Run, launches, run, text, wait_until};
 
 /// It has only what an owner is given.
 pub struct Owner<'a> {
@@ -154,11 +154,12 @@ fn a_revocation_is_not_confirmed_while_only_a_part_of_the_metadata_group_has_it(
     cluster.run(&["status", "--wait-healthy"], "").succeeds();
     cluster.run(&["token", "create", "ann"], "").succeeds();
     cluster.kill_nodes([1, 2, 4]);
-    let mut revoking = Running::start(&mut cluster.command(&["token", "revoke", "ann"]));
-    wait_until("it says that it waits", || {
-        assert!(revoking.child.try_wait().unwrap().is_none(), "{}", revoking.stderr());
-        revoking.stderr().contains("too few nodes have confirmed")
-    });
+    let doubtful = cluster.run(&["token", "revoke", "ann"], "").fails(1, "too few nodes have");
+    assert!(doubtful.stderr.contains("n1, n2, n4"), "{doubtful:?}");
+    assert!(!doubtful.stderr.contains("is revoked"), "{doubtful:?}");
     cluster.start_nodes([4]);
-    revoking.finish().fails(1, "the token is revoked, but these nodes did not confirm it");
+    wait_until("n4 has confirmed it", || {
+        let again = cluster.run(&["token", "revoke", "ann"], "").fails(1, "did not confirm it");
+        again.stderr.contains("the token is revoked, but")
+    });
 }

@@ -1,6 +1,7 @@
 //! Granting, listing and revoking tokens. Each change is an edit of the map, and is answered
 //! once every node that can be reached has shown that it has the new version.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::Path;
@@ -85,7 +86,9 @@ pub async fn grant(call: Call, Path(hash): Path<String>, mut body: Payload) -> A
     };
     let mut key = SealKey([0; 32]);
     getrandom::fill(&mut key.0).map_err(|error| Problem::new(Code::Internal, error.to_string()))?;
-    Ok(json(&spread(&call, AccessEdit::Grant(parse_hash(&hash)?, owner, key, now())).await?))
+    let edit = AccessEdit::Grant(parse_hash(&hash)?, owner, key, now());
+    let map = call.edit_map(Edit::Access(edit)).await?;
+    Ok(json(&Spread { unconfirmed: names(&spread(&call, &map).await), error: None }))
 }
 
 /// Revoke a token for good.
@@ -98,51 +101,52 @@ pub async fn revoke(call: Call, Path(hash): Path<String>) -> Answered {
         [only] => AccessEdit::Revoke(only, now()),
         _ => AccessEdit::RevokeAll(hashes, now()),
     };
-    let Spread { unconfirmed, .. } = spread(&call, edit).await?;
+    let map = call.edit_map(Edit::Access(edit)).await?;
+    let unconfirmed = spread(&call, &map).await;
     let error = (!unconfirmed.is_empty()).then(|| {
+        let state = match survives_refounding(&map, &unconfirmed) {
+            true => "the token is revoked, but",
+            false => "too few nodes have confirmed the revocation to be sure that it lasts:",
+        };
         let message = format!(
-            "the token is revoked, but these nodes did not confirm it, and may go on accepting it \
-             until they hear from another: {}",
-            unconfirmed.join(", ")
+            "{state} these nodes did not confirm it, and may go on accepting it until they hear \
+             from another: {}",
+            names(&unconfirmed).join(", ")
         );
         let remedy = "start or remove those nodes, and then revoke it again".to_owned();
         Problem { code: Code::Unavailable, message, remedy }
     });
-    Ok(json(&Spread { unconfirmed, error }))
+    Ok(json(&Spread { unconfirmed: names(&unconfirmed), error }))
 }
 
-async fn spread(call: &Call, edit: AccessEdit) -> Result<Spread, Problem> {
-    let map = call.edit_map(Edit::Access(edit)).await?;
+/// Waits for the nodes to have this map, and returns those that have not shown that they do.
+async fn spread(call: &Call, map: &Arc<ClusterMap>) -> Vec<NodeId> {
     let deadline = Instant::now() + SPREAD_TIMEOUT;
     loop {
-        let views = views(&call.gateway, &map).await;
+        let views = views(&call.gateway, map).await;
         let is_behind = |view: &waypoint_node::Status| view.map_version < map.version;
         if !views.iter().flatten().any(is_behind) || Instant::now() >= deadline {
             let is_unconfirmed = |node: &NodeId| {
                 map.membership(*node) != Membership::Removed
                     && views[node.0 as usize].as_ref().is_none_or(is_behind)
             };
-            let unconfirmed: Vec<NodeId> = map.node_ids().filter(is_unconfirmed).collect();
-            check_survives_refounding(&map, &unconfirmed)?;
-            let unconfirmed = unconfirmed.iter().map(NodeId::to_string).collect();
-            return Ok(Spread { unconfirmed, error: None });
+            return map.node_ids().filter(is_unconfirmed).collect();
         }
         sleep(POLL_INTERVAL).await;
     }
 }
 
+fn names(nodes: &[NodeId]) -> Vec<String> {
+    nodes.iter().map(NodeId::to_string).collect()
+}
+
 /// If most of the metadata group's nodes are destroyed, the other nodes found it again from their own maps.
-/// So a change is confirmed only once one of those has it, unless the whole group has, or is the cluster.
-fn check_survives_refounding(map: &ClusterMap, unconfirmed: &[NodeId]) -> Result<(), Problem> {
+/// A change outlasts that if one of those has it, or the whole group has, or is the cluster.
+fn survives_refounding(map: &ClusterMap, unconfirmed: &[NodeId]) -> bool {
     let (group, removed) = (map.replicas(METADATA_GROUP), map.removed());
     let others = || map.node_ids().filter(|it| !group.contains(it) && !removed.contains(it));
     let has_it = |node: NodeId| !unconfirmed.contains(&node);
-    if others().next().is_none() || others().any(has_it) || group.iter().copied().all(has_it) {
-        return Ok(());
-    }
-    let message =
-        "the change is made, but too few nodes have confirmed it to be sure that it lasts";
-    Err(Problem::new(Code::Unavailable, message))
+    others().next().is_none() || others().any(has_it) || group.iter().copied().all(has_it)
 }
 
 /// The error does not include the text, because the caller may have given the token itself by
