@@ -74,9 +74,10 @@ impl Node {
         }
     }
 
-    /// Call this once the node has opened a replica of every group that it may have lost.
+    /// Call this once the node has opened a replica of every group that it may have lost. The write also takes the
+    /// watermark back from a history that the cluster has abandoned, which may have been longer only in its maps.
     pub(super) fn forget_loss(&mut self) {
-        if self.loss.take().is_some() {
+        if self.loss.take().is_some() || self.has_had_a_later_map() {
             // The replicas must first store what they lack.
             self.drain_replicas();
             self.loss_forgotten = self.writer.write(Write::DropBlob { key: BlobKey::Loss });

@@ -37,9 +37,13 @@ impl Evidence {
 }
 
 impl Node {
+    pub(super) fn has_had_a_later_map(&self) -> bool {
+        self.topology.map.version < self.evidence.furthest_map.version
+    }
+
     fn is_behind(&self) -> bool {
-        let MapMark { version, removals } = &self.evidence.furthest_map;
-        self.topology.map.version < *version || !removals.is_subset(&self.topology.removed)
+        self.has_had_a_later_map()
+            || !self.evidence.furthest_map.removals.is_subset(&self.topology.removed)
     }
 
     /// Whether a replica's ally may have been removed by force, although the node does not know of that now.
@@ -69,7 +73,7 @@ impl Node {
     pub(super) fn review_map_after_start(&mut self) {
         let (now, version) = (self.now.moment, self.topology.map.version);
         // They may all have missed a map that this node has forgotten.
-        let have_peers_answered = version >= self.evidence.furthest_map.version
+        let have_peers_answered = !self.has_had_a_later_map()
             && !self.scheduler.is_empty()
             && self.scheduler.recovering().len() == 0;
         if self.freshness.poll_first_confirmation(now, version, have_peers_answered) {

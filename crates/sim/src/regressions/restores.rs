@@ -228,6 +228,30 @@ fn a_node_that_was_left_out_rejoins_without_its_edits_however_many_they_are() {
     }
 }
 
+/// The abandoned history was longer only in its maps, so the watermark of n1 shows no lost entry.
+#[test]
+fn a_watermark_of_an_abandoned_history_does_not_hold_up_later_reboots() {
+    run(
+        || cluster(3, 1),
+        async |sim| {
+            sim.world().stop(N1, Stop::PowerLost)?;
+            sim.world()
+                .host(N1)
+                .disk
+                .watermark
+                .iter_mut()
+                .for_each(|it| it.furthest_map.version += 100);
+            sim.world().start(N1)?;
+            wait_until_recovered(sim, N1).await?;
+            sim.world().stop(N2, Stop::Killed)?;
+            sim.sleep(4 * SECOND).await;
+            sim.world().stop(N1, Stop::PowerLost)?;
+            sim.world().start(N1)?;
+            wait_until_recovered(sim, N1).await
+        },
+    );
+}
+
 /// This is the known issue TS3. Its data may have the only copy of some writes, so it waits for the operator to move that.
 #[test]
 #[should_panic(expected = "waited in vain until n3 has the true map")]
