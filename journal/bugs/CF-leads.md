@@ -4,10 +4,10 @@ An independent tester (a model) read these from the code. None has been shown on
 
 | lead | where |
 |---|---|
-| Two old copies of cleanly stopped nodes no longer halt a place if the third node was moved with its bookmark, although its longer log shows that they are old. | `find_halt` in `node/src/halt.rs` |
+| Two old copies of cleanly stopped nodes no longer halt a place if the third node was moved with its bookmark, although its longer log shows that they are old. Fixed: [CF9](CF9-a-moved-node-hid-two-old-copies.md). | `find_halt` in `node/src/halt.rs` |
 | After `--ask-again` on an `idempotent` binding, a deadline raises `InDoubt` although every attempt got a status in `retry_on`. | `doubt_if_asked_again` in `place/src/leader/outside/evidence.rs` |
 | No replica follows the load while a group is crowded and its only better node is down or short of disk. | `follow_load` in `map/src/arrange.rs` |
-| A node whose watermark is from an abandoned history stays behind. After a restart it then admits no owner while the metadata group is down. | `review_map_after_start` in `node/src/node/map_trust.rs` |
+| A node whose watermark is from an abandoned history stays behind. After a restart it then admits no owner while the metadata group is down. Fixed: [CF10](CF10-a-watermark-of-an-abandoned-history.md). | `review_map_after_start` in `node/src/node/map_trust.rs` |
 
 These were seen, and may be intended:
 

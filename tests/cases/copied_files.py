@@ -126,6 +126,27 @@ def cold_copies_beside_a_later_disk():
         return "the third disk shows that the copies are old"
 
 
+def cold_copies_beside_a_moved_disk(moved, *copied):
+    """The moved node keeps its bookmark. It has later entries than the copies, which n0 has proposed."""
+    with Machines(3, 1) as site:
+        site.copy_cold(*copied)
+        site.load("inventory", [("depot-0", "late", 1)])
+        if moved != "n0":
+            site.stop(moved)
+            site.heal()  # A restart shows that it has caught up.
+            site.stop(moved)
+            site.load("inventory", [("depot-0", "latest", 1)], timeout_s=60)
+        else:
+            site.kill(*copied)
+            site.stop(moved)
+        site.put_back()
+        site.move_in_place(moved)
+        site.reboot(*copied)
+        site.restart(moved)
+        site.await_halt()
+        return "the moved disk shows that the copies are old"
+
+
 def cold_copies_behind_their_bookmarks():
     with Machines(3, 1) as site:
         site.copy_cold(*site.nodes)
@@ -309,6 +330,8 @@ CASES = {
     "only-node-put-back-in-place": lambda: put_back_in_place(1),
     "put-back-behind-the-bookmark": put_back_behind_the_bookmark,
     "cold-copies-beside-a-later-disk": cold_copies_beside_a_later_disk,
+    "cold-copies-beside-a-moved-follower": lambda: cold_copies_beside_a_moved_disk("n2", "n0", "n1"),
+    "cold-copies-beside-a-moved-leader": lambda: cold_copies_beside_a_moved_disk("n0", "n1", "n2"),
     "cold-copies-behind-their-bookmarks": cold_copies_behind_their_bookmarks,
     "last-to-stop-keeps-its-bookmark": last_to_stop_keeps_its_bookmark,
     "stopped-cluster-moves-back": stopped_cluster_moves_back,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use waypoint_map::{Configuration, NodeId, Position};
 
-use crate::provenance::{ANY_POSITION, MOVED, MOVED_WHOLE, Reach};
+use crate::provenance::{ANY_POSITION, MOVED, Reach};
 use crate::recovery::Answer;
 
 /// Why a group cannot go on.
@@ -42,10 +42,14 @@ pub fn find_halt(
     }
     // As in an election, a log that is no further than another has no committed entry that the other lacks.
     let best = answers.values().map(|answer| answer.position).max().unwrap_or_default();
-    // Moved files are believed, unless a replica that has stayed has got further than all of them.
+    // Moved files are believed, unless a replica that has stayed has got further than all of them. One that was moved
+    // too may have been the last to stop, so what it has only proposed does not count.
     let is_moved = |answer: &Answer| answer.provenance.lost == Some(MOVED);
-    let has_stayed = |it: &Answer| !matches!(it.provenance.lost, Some(MOVED | MOVED_WHOLE));
-    let are_outdated = answers.values().filter(|it| it.position == best).all(has_stayed);
+    let has_stayed = |it: &Answer| !is_moved(it) && it.provenance.shared_if_moved_whole().is_none();
+    let holders = |index| answers.values().filter(|it| it.position.index >= index).count();
+    let mut shared = answers.values().filter_map(|it| it.provenance.shared_if_moved_whole());
+    let are_outdated = answers.values().filter(|it| it.position == best).all(has_stayed)
+        || shared.any(|index| holders(index) == 1);
     let has_lost = |it: &Answer| it.lost(answers) > Some(best) || (is_moved(it) && are_outdated);
     let is_gone =
         |node: NodeId| removed.contains(&node) || answers.get(&node).is_some_and(has_lost);
@@ -56,7 +60,7 @@ pub fn find_halt(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::provenance::Provenance;
+    use crate::provenance::{Provenance, moved_whole};
 
     /// The last replica's log is the longest.
     fn halt_with(losses: [Option<Position>; 3]) -> Option<Halt> {
@@ -71,10 +75,17 @@ mod tests {
     }
 
     #[test]
-    fn files_that_were_moved_whole_neither_outdate_others_nor_are_outdated() {
-        let (moved, whole) = (Some(MOVED), Some(MOVED_WHOLE));
+    fn files_that_were_moved_whole_outdate_no_others_by_proposals_and_are_not_outdated() {
+        let (moved, whole) = (Some(MOVED), Some(moved_whole(6)));
         assert_eq!(halt_with([moved, moved, None]), Some(Halt::MayBeBehind));
         assert_eq!(halt_with([moved, moved, whole]), None);
         assert_eq!(halt_with([whole, whole, None]), None);
+    }
+
+    #[test]
+    fn moved_files_are_old_if_they_lack_what_whole_ones_show_to_have_been_shared() {
+        let (moved, whole) = (Some(MOVED), Some(moved_whole(7)));
+        assert_eq!(halt_with([moved, moved, whole]), Some(Halt::MayBeBehind));
+        assert_eq!(halt_with([moved, None, whole]), None);
     }
 }

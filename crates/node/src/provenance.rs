@@ -21,8 +21,13 @@ pub const ANY_POSITION: Position = Position { term: u64::MAX, index: u64::MAX };
 /// Stands in [`Provenance::lost`] for a copy of a cleanly stopped node's files. They have lost nothing if they were just moved,
 /// but look the same if they were put back later. It is below every entry, so by itself it counts as no loss.
 pub const MOVED: Position = Position { term: 0, index: 1 };
-/// The same for moved files that their bookmark shows to be whole. It is only ever in an answer.
-pub const MOVED_WHOLE: Position = Position { term: 0, index: 2 };
+const MOVED_WHOLE: u64 = 2;
+
+/// The same for moved files that their bookmark shows to be whole, and that show so many entries to have been on another disk too.
+/// It is only ever in an answer.
+pub fn moved_whole(shared: u64) -> Position {
+    Position { term: 0, index: MOVED_WHOLE.saturating_add(shared) }
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Provenance {
@@ -38,6 +43,11 @@ impl Provenance {
     /// Whether the disk is known to be blank, old or a copy, and the operator has not accepted that.
     pub fn has_lost_data(&self) -> bool {
         self.lost.is_some() && !self.is_accepted
+    }
+
+    /// The inverse of [`moved_whole`].
+    pub fn shared_if_moved_whole(&self) -> Option<u64> {
+        self.lost.filter(|it| it.term == 0)?.index.checked_sub(MOVED_WHOLE)
     }
 }
 

@@ -14,6 +14,7 @@ use waypoint_place::Moment;
 
 use super::Node;
 use crate::now::Now;
+use crate::replica::Input;
 
 /// The node stops after this long in any case. Places that it still leads hold an election, as after a
 /// crash.
@@ -34,6 +35,9 @@ impl Node {
     /// true.
     pub fn handle_stop_wanted(&mut self, now: Now) {
         self.note_input(now);
+        for id in Vec::from_iter(self.scheduler.ids()) {
+            self.scheduler.post(id, Input::Stopping);
+        }
         let peers = &mut self.peers;
         peers.announce_stop();
         let has_living_neighbour = peers.neighbours().any(|node| peers.is_alive(node));

@@ -108,6 +108,8 @@ pub enum Input {
 
     /// See [`Node::handle_suspended`](crate::Node::handle_suspended).
     Suspended,
+    /// The node is about to stop cleanly.
+    Stopping,
     PeerRestarted(NodeId),
     PeerRevived(NodeId),
     /// Messages to these places may have been lost.

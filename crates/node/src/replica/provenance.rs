@@ -11,7 +11,7 @@ use super::view::View;
 use crate::disk::{StoredGroup, Write};
 use crate::halt::{Halt, find_halt};
 use crate::packet::{Item, RaftMessage};
-use crate::provenance::{ANY_POSITION, History, MOVED, MOVED_WHOLE, Provenance, Reach};
+use crate::provenance::{ANY_POSITION, History, MOVED, Provenance, Reach, moved_whole};
 use crate::recovery::{Answer, Recovery};
 
 impl Replica {
@@ -56,7 +56,17 @@ impl Replica {
     /// Call this just after [`Replica::open`], if the node's files were moved and its bookmark vouches for them.
     pub fn note_moved_whole(&mut self) {
         if self.has_entries() {
-            self.moved_at.get_or_insert((self.raft.last_position(), MOVED_WHOLE));
+            // Any other entry came from a peer, or was committed.
+            let (last, proposed) = (self.raft.last_position(), self.raft.tail().doubtful.len());
+            self.moved_at.get_or_insert((last, moved_whole(last.index - proposed as u64)));
+        }
+    }
+
+    /// If the files are moved, they then show which of the entries that this replica proposed were on another disk too.
+    pub(super) fn store_commit_before_stop(&mut self) {
+        if self.raft.has_led_this_term() {
+            let hard_state = self.raft.take_hard_state();
+            self.write_hard_state(hard_state);
         }
     }
 

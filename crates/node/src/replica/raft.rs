@@ -176,6 +176,10 @@ impl Raft {
         self.held_by_all
     }
 
+    pub fn has_led_this_term(&self) -> bool {
+        self.has_led && self.led_term == self.term()
+    }
+
     pub fn tail(&self) -> Tail {
         let entries = self.log().entries_after(self.applied.index);
         let mut tail = Tail::new(entries, self.commit(), self.led_term);

@@ -55,6 +55,7 @@ impl Replica {
                 self.handle_other_history(view, from, history)
             }
             Input::Suspended => self.handle_suspended(view),
+            Input::Stopping => self.store_commit_before_stop(),
             Input::AcceptLoss => self.accept_loss(view),
             Input::Verdict { .. } if self.leading_term().is_none() => {}
             Input::Verdict { at, message } => {
