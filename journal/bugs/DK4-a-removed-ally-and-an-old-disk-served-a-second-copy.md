@@ -12,4 +12,10 @@
 
 **Cost.** A replica that has lost data, and has also rebooted or lost its watermark, waits for an excluded peer, or for its forced removal. Before, it recovered from its ally alone. The watermark is synced once for each new map.
 
+**Why the cost cannot be avoided.** A machine that was installed afresh, and its ally, are in the same state whether or not that ally has since been removed by force. So they must wait in both cases.
+The guarantees had said that the two "can then reboot freely", and that a bad disk "recovers from the other two". Both still hold as they were written, since a reboot loses no data. But release 0.4 did more than that, so the wait is among the known issues,
+with `a_machine_that_was_installed_afresh_needs_no_excluded_peer` as its test.
+
 **What is left.** An image of a whole machine, with its watermark and an old `cluster.json`, looks exactly like a reboot during the exclusion. If it reaches only its removed ally, the two still serve.
+`two_replicas_cannot_tell_that_one_of_them_has_forgotten_the_others_removal` in `crates/model` plays both pairs of histories, and finds the states equal.
+So no rule for these two machines can close it, unless they also stop serving after a reboot beside a dead node. Only a machine outside the group could tell.

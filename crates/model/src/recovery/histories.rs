@@ -150,8 +150,30 @@ fn a_replica_stops_vouching_for_a_pledge_that_is_not_renewed() {
     }
 }
 
-/// Nodes 0 and 1 exclude node 2, and node 0 is removed by force and never hears of that. Once its slot has been refilled,
-/// node 1 goes back to an old or empty disk, and reaches only node 0, which still vouches for it.
+impl RecoveryModel {
+    /// Nodes 0 and 1 exclude node 2, and the disk of node 1 is copied.
+    fn begin_with_an_exclusion(&self) -> State {
+        let mut state = self.init_states().remove(0);
+        for (from, to) in [(0, 1), (1, 0)] {
+            let packet = state.packet(from, to, Message::Propose(Some(2)));
+            self.play(&mut state, &[Negotiate(packet, Fate::Arrives)]);
+        }
+        self.play(&mut state, &[BackUp(1)]);
+        state
+    }
+
+    /// Node 0 is removed by force, and never hears of that. The others refill its slot, and commit more.
+    fn go_on_without_the_ally(&self, state: &mut State) {
+        self.play(state, &[Force(0), LearnRemoval(1), LearnRemoval(2), Refill(0)]);
+        self.exchange(state, &[1, 2, 3]);
+        self.readmit(state, &[1, 2, 3]);
+        self.play(state, &[Campaign(1)]);
+        (0..3).for_each(|_| self.exchange(state, &[1, 2, 3]));
+        assert!(self.may_be_bad(state, 1) && state.committed.len() > 1);
+    }
+}
+
+/// Node 1 goes back to an old or empty disk, and reaches only node 0, which still vouches for it.
 #[test]
 fn a_removed_ally_and_a_bad_disk_do_not_make_a_second_group() {
     for (fault, flaw) in
@@ -159,23 +181,32 @@ fn a_removed_ally_and_a_bad_disk_do_not_make_a_second_group() {
     {
         for flaw in [None, Some(flaw)] {
             let model = RecoveryModel { exclusions: 9, flaw, ..BOUNDS };
-            let state = &mut model.init_states().remove(0);
-            for (from, to) in [(0, 1), (1, 0)] {
-                let packet = state.packet(from, to, Message::Propose(Some(2)));
-                model.play(state, &[Negotiate(packet, Fate::Arrives)]);
-            }
-            model.play(state, &[BackUp(1), Force(0), LearnRemoval(1), LearnRemoval(2), Refill(0)]);
-            model.exchange(state, &[1, 2, 3]);
-            model.readmit(state, &[1, 2, 3]);
-            model.play(state, &[Campaign(1)]);
-            (0..3).for_each(|_| model.exchange(state, &[1, 2, 3]));
-            assert!(model.may_be_bad(state, 1) && state.committed.len() > 1);
+            let state = &mut model.begin_with_an_exclusion();
+            model.go_on_without_the_ally(state);
             *state = model.next_state(state, fault.clone()).unwrap();
             model.talk(state, 1, &[0]);
             model.play(state, &[Propose(0)]);
             model.talk(state, 0, &[1]);
             assert_eq!(state.has_lost_nothing(), flaw.is_none(), "{fault:?}");
         }
+    }
+}
+
+/// Why an image of a whole machine serves with a removed ally, and why an empty machine waits for an excluded peer.
+/// In each pair of histories the two are in the same state, so no rule lets them serve in only the harmless one.
+#[test]
+fn two_replicas_cannot_tell_that_one_of_them_has_forgotten_the_others_removal() {
+    let model = RecoveryModel { exclusions: 9, ..BOUNDS };
+    for (harmless, harmful) in [(Crash(1), RollBack(1)), (Wipe(1), Wipe(1))] {
+        let quiet = model.begin_with_an_exclusion();
+        let mut busy = quiet.clone();
+        model.go_on_without_the_ally(&mut busy);
+        let quiet = model.next_state(&quiet, harmless).unwrap();
+        let mut busy = model.next_state(&busy, harmful).unwrap();
+        // The watermark goes with the machine.
+        busy.at_mut(1).removal_noted_in = None;
+        assert_eq!(quiet.replicas[..2], busy.replicas[..2]);
+        assert!(quiet.committed.len() < busy.committed.len());
     }
 }
 

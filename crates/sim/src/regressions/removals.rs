@@ -222,6 +222,24 @@ fn an_emptied_disk_needs_no_excluded_peer_if_its_watermark_shows_no_removal() {
     );
 }
 
+/// This is a known issue. To n0 and n1 it looks just like the next test.
+#[test]
+#[should_panic(expected = "waited in vain until the node has recovered")]
+fn a_machine_that_was_installed_afresh_needs_no_excluded_peer() {
+    run(
+        || cluster(3, 1),
+        async |sim| {
+            sim.world().stop(N2, Stop::Killed)?;
+            sim.sleep(4 * SECOND).await;
+            sim.world().stop(N1, Stop::PowerLost)?;
+            sim.world().host(N1).disk = Default::default();
+            sim.world().host(N1).disk.is_bad = true;
+            sim.world().start(N1)?;
+            wait_until_recovered(sim, N1).await
+        },
+    );
+}
+
 #[test]
 fn a_removed_ally_does_not_serve_with_a_machine_that_was_installed_afresh() {
     bring_back_a_removed_ally(|host, _, _, _| {
