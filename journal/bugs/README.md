@@ -871,6 +871,9 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [CD7](CD7-one-wrong-clock-makes-a-tick-that-is-not-due.md) | One wrong clock makes a tick that is not due |
 | [CF7](CF7-a-rerun-replaces-a-statement-timeout.md) | A block's rerun replaces its own `statement_timeout` |
 | [CF8](CF8-two-spellings-get-no-node.md) | A cluster with the zones `a` and `A` can add a node to neither |
+| [CF9](CF9-a-moved-node-hid-two-old-copies.md) | A moved node hid two old copies |
+| [CF10](CF10-a-watermark-of-an-abandoned-history.md) | A watermark of an abandoned history held up every later start |
+| [KB22](KB22-tokens-waited-for-a-lost-zone.md) | A change to the tokens waited for a lost zone |
 | [DA1](DA1-a-long-float-changes-the-others.md) | A long float changes what the other floats of its statement store |
 | [DA10](DA10-a-backlog-of-ticks-races-for-leave.md) | The ticks of a backlog race each other for their leave |
 | [DA2](DA2-arithmetic-of-floats-becomes-decimal.md) | A long float's product with an integer is no longer that of floats |
