@@ -1,12 +1,15 @@
 #!/usr/bin/env python3
 """New work in a cluster in which a place has once been declared lost. Arguments name the cases to run."""
 
+import contextlib
+import http.client
+import json
 import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 
-from harness import by_id, last_line, main, require
+from harness import by_id, from_lines, last_line, main, require
 from stage import Stage, run_cases
 
 HOSTS = ",".join(f"r{number // 3}=127.0.1.{number + 2}" for number in range(9))
@@ -58,7 +61,28 @@ def empty_batch_after(*command):
         return "both empty batches pass the check"
 
 
+def stream(stage, path):
+    """The status and the lines of a `GET`."""
+    address = json.loads((stage._config / "cluster.json").read_text())["map"]["nodes"][0]["http_address"]
+    with contextlib.closing(http.client.HTTPConnection(address, timeout=30)) as connection:
+        connection.request("GET", f"/v1/{path}", headers={"Authorization": f"Bearer {stage.token}"})
+        answer = connection.getresponse()
+        return answer.status, from_lines(answer.read().decode().strip())
+
+
+def unknown_batch_after(*command):
+    """A cluster of this size has registries."""
+    with Stage(4, 100) as stage:
+        stage.command("place", *command, timeout_s=60)
+        for query in "", "?wait=true":
+            status, lines = stream(stage, f"batches/never-launched/results{query}")
+            require(lines and "error" in lines[-1], f"`results{query}` of an unknown batch gave {status} and {lines}")
+        return "the unknown batch is an error"
+
+
 CASES = {
+    "unknown-batch-after-a-loss": lambda: unknown_batch_after("declare-lost", "depot-3", "--force"),
+    "unknown-batch-control": lambda: unknown_batch_after("retire", "depot-3"),
     "empty-batch-after-a-loss": lambda: empty_batch_after("declare-lost", "depot-3", "--force"),
     "empty-batch-control": lambda: empty_batch_after("retire", "depot-3"),
     "tick-after-an-earlier-loss": lambda: tick_beside_an_outage(lost_before="depot-6"),
