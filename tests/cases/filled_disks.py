@@ -1,0 +1,45 @@
+#!/usr/bin/env python3
+"""What `status` says of disks that another program has filled. Arguments name the cases to run. They need root."""
+
+import os
+import shutil
+import sys
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
+
+from disks import MB, ROW_BYTES, SmallDisks, puts
+from harness import main, require, seeded, wait_until
+from stage import run_cases
+
+FREE_MB = 8
+
+
+def status_of_filled_disks(rows_mb):
+    rng = seeded("filled")
+    with SmallDisks(3, 1, 400) as site:
+        for number in range(rows_mb):
+            keys = [f"k{number}/{index}" for index in range(MB // ROW_BYTES)]
+            require(site.insist("depot-0", puts(keys, rng), 20), "the scene was not set: a write was refused")
+        for volume in map(site.volume, site.nodes):
+            (volume / "filler").write_bytes(bytes(shutil.disk_usage(volume).free - FREE_MB * MB))
+        wait_until(lambda: "short of disk" in site.attempt("stuck").stdout, "launches are refused")
+        time.sleep(3)
+        unnamed = [it["name"] for it in site.status()["nodes"] if not it["disk_short"] and not it["disk_full"]]
+        is_healthy = site.attempt("status", "--wait-healthy", timeout_s=3).returncode == 0
+        require("short of disk" in site.attempt("stuck").stdout, "the scene was not set: the nodes have found room")
+        require(not unnamed, f"launches are refused for lack of disk, but `status` finds no fault with {unnamed}")
+        require(not is_healthy, "launches are refused for lack of disk, but `status --wait-healthy` exits 0")
+        return "`status` names every node"
+
+
+CASES = {
+    "little-data": lambda: status_of_filled_disks(1),
+    "much-data": lambda: status_of_filled_disks(60),
+}
+
+if __name__ == "__main__":
+    if "DISKS_UNSHARED" not in os.environ:
+        os.execvpe("unshare", ["unshare", "--mount", sys.executable, *sys.argv], os.environ | {"DISKS_UNSHARED": "1"})
+    main(lambda: run_cases(CASES))
