@@ -13,12 +13,12 @@ An independent tester (a model) saw each of these once or twice, or only read it
 
 | lead | where |
 |---|---|
-| The Python client has the cause of [EA2](EA2-an-empty-batch-fails-after-a-loss.md) too. | `_report_losses` in `python/waypoint/client/results.py` |
 | A lost place's stand-in is the next open place in any region, although a retiring place's successor is in its own. The lost place's batches then depend on that region. | `declare_lost` in `map/src/edit.rs` |
 | If the stand-in of the schedules' keeper retires, its successor gathers the copies again, which needs every place. | `hand_over_schedules` in `place/src/state/schedules.rs` |
-| A place that learns late of a `forget` ignores it for good if a loss recovery has just rebuilt a launch of that batch there. | `close_batches` in `place/src/state/launches.rs` |
-| A reader that counts held launches, and lists them only after their home has been lost, may end without them. Both homes can say that no hold has ended. | `list_held` in `server/src/http/results.rs` |
+| A place that learns late of a `forget` ignores it for good if a loss recovery has just rebuilt a launch of that batch there. Three tries did not show it. | `close_batches` in `place/src/state/launches.rs` |
 | After `accept-loss` of a plan's place, the plan may yield other lines under numbers that the driver has seen, and those are skipped. | `Lines::choose` in `server/src/http/schedules/lines.rs` |
+| Once a registry is lost, a tick is counted at every place. So one offline depot should keep it `running`, and hold up the later ticks. | `count_all` in `server/src/http/schedules/counts.rs` |
+| `status --wait` and `/v1/ready` do not wait for the registries, without which no launch is taken. | `ready` in `server/src/http/status.rs` |
 | A witness that goes on after `accept-loss` may have forgotten that a launch was sent a message, and nobody tells it again. | `place/src/leader/audit.rs` |
 
 **Not tried:** power cuts or wrong clocks beside a loss, outside calls beside a loss, revoked tokens under load, cuts between clients and nodes, and clusters of more than nine nodes.

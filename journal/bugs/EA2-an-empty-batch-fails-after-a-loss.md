@@ -6,5 +6,6 @@ It advised repeating the launch, which changes nothing. So each night with nothi
 **Found by** an independent tester (a model).
 
 **Cause.** `Losses::problem` (`api/src/lost.rs`) takes a batch with no outcome and no running launch for one that may have left no trace. It does not count the launchers, which show that the batch exists.
+The API's stream of results uses it too, and the Python client has the same rule in `_report_losses`. Both fail likewise.
 
 **Test.** `stand_ins:empty-batch-after-a-loss` in `tests/cases/`. Its control is `empty-batch-control`.
