@@ -6,6 +6,7 @@ An independent tester (a model) saw each of these once or twice, or only read it
 
 - **`schedule show` can take a tick back from `done` or `failed` to `running`** while a place is silent. It was seen twice, during loss recoveries. `show` counts afresh but stores nothing, so a later partial count falls back to the stored stage.
 - **A tick can fail as `Refused` without having run,** if its place is declared lost just after its batch is made. It was seen once. The page says that the successor runs it.
+- **Once a registry is lost, an offline region stops a schedule that avoids it.** Its tick is counted at every place, so it stays `running`, and later ones wait. The known issues name only `results`, `cancel` and `forget`.
 - **Loss recovery took up to 24 s with no fault,** where the first of a run took about 1 s. The machine was short of CPU.
 - **`declare-lost` takes about 9 s for each place** while the recovery waits for others that are dead. The 14 places of two nodes took over two minutes in turn.
 
@@ -17,7 +18,6 @@ An independent tester (a model) saw each of these once or twice, or only read it
 | If the stand-in of the schedules' keeper retires, its successor gathers the copies again, which needs every place. | `hand_over_schedules` in `place/src/state/schedules.rs` |
 | A place that learns late of a `forget` ignores it for good if a loss recovery has just rebuilt a launch of that batch there. Three tries did not show it. | `close_batches` in `place/src/state/launches.rs` |
 | After `accept-loss` of a plan's place, the plan may yield other lines under numbers that the driver has seen, and those are skipped. | `Lines::choose` in `server/src/http/schedules/lines.rs` |
-| Once a registry is lost, a tick is counted at every place. So one offline depot should keep it `running`, and hold up the later ticks. | `count_all` in `server/src/http/schedules/counts.rs` |
 | `status --wait` and `/v1/ready` do not wait for the registries, without which no launch is taken. | `ready` in `server/src/http/status.rs` |
 | A witness that goes on after `accept-loss` may have forgotten that a launch was sent a message, and nobody tells it again. | `place/src/leader/audit.rs` |
 
