@@ -5,15 +5,24 @@ import os
 import shutil
 import sys
 import time
+from functools import partial
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 
 from disks import MB, ROW_BYTES, SmallDisks, puts
-from harness import main, require, seeded, wait_until
+from harness import Background, main, require, seeded, wait_until
 from stage import run_cases
 
 FREE_MB = 8
+
+
+def keep_filled(site, stop):
+    """It also takes the room that the nodes give back, as when their logs shrink."""
+    while not stop.wait(0.05):
+        for volume in map(site.volume, site.nodes):
+            with open(volume / "filler", "ab") as filler:
+                filler.write(bytes(max(0, shutil.disk_usage(volume).free - FREE_MB * MB)))
 
 
 def status_of_filled_disks(rows_mb):
@@ -22,13 +31,12 @@ def status_of_filled_disks(rows_mb):
         for number in range(rows_mb):
             keys = [f"k{number}/{index}" for index in range(MB // ROW_BYTES)]
             require(site.insist("depot-0", puts(keys, rng), 20), "the scene was not set: a write was refused")
-        for volume in map(site.volume, site.nodes):
-            (volume / "filler").write_bytes(bytes(shutil.disk_usage(volume).free - FREE_MB * MB))
-        wait_until(lambda: "short of disk" in site.attempt("stuck").stdout, "launches are refused")
-        time.sleep(3)
-        unnamed = [it["name"] for it in site.status()["nodes"] if not it["disk_short"] and not it["disk_full"]]
-        is_healthy = site.attempt("status", "--wait-healthy", timeout_s=3).returncode == 0
-        require("short of disk" in site.attempt("stuck").stdout, "the scene was not set: the nodes have found room")
+        with Background(partial(keep_filled, site)):
+            wait_until(lambda: "short of disk" in site.attempt("stuck").stdout, "launches are refused")
+            time.sleep(3)
+            unnamed = [it["name"] for it in site.status()["nodes"] if not it["disk_short"] and not it["disk_full"]]
+            is_healthy = site.attempt("status", "--wait-healthy", timeout_s=3).returncode == 0
+            wait_until(lambda: "short of disk" in site.attempt("stuck").stdout, "launches are still refused")
         require(not unnamed, f"launches are refused for lack of disk, but `status` finds no fault with {unnamed}")
         require(not is_healthy, "launches are refused for lack of disk, but `status --wait-healthy` exits 0")
         return "`status` names every node"
