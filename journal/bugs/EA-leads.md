@@ -7,7 +7,7 @@ An independent tester (a model) saw each of these once or twice, or only read it
 - **`schedule show` can take a tick back from `done` or `failed` to `running`** while a place is silent. It was seen twice, during loss recoveries. `show` counts afresh but stores nothing, so a later partial count falls back to the stored stage.
 - **A tick can fail as `Refused` without having run,** if its place is declared lost just after its batch is made. It was seen once. The page says that the successor runs it.
 - **Once a registry is lost, an offline region stops a schedule that avoids it.** Its tick is counted at every place, so it stays `running`, and later ones wait. The known issues name only `results`, `cancel` and `forget`.
-- **Loss recovery took up to 24 s with no fault,** where the first of a run took about 1 s. The machine was short of CPU.
+- **Loss recovery took up to 24 s with no fault,** and up to 57 s beside faults, where an idle cluster takes 1 to 2 s. The machine was short of CPU.
 - **`declare-lost` takes about 9 s for each place** while the recovery waits for others that are dead. The 14 places of two nodes took over two minutes in turn.
 
 ## From reading
@@ -21,4 +21,4 @@ An independent tester (a model) saw each of these once or twice, or only read it
 | `status --wait` and `/v1/ready` do not wait for the registries, without which no launch is taken. | `ready` in `server/src/http/status.rs` |
 | A witness that goes on after `accept-loss` may have forgotten that a launch was sent a message, and nobody tells it again. | `place/src/leader/audit.rs` |
 
-**Not tried:** power cuts or wrong clocks beside a loss, outside calls beside a loss, revoked tokens under load, cuts between clients and nodes, and clusters of more than nine nodes.
+**Not tried:** power cuts or PostgreSQL beside a loss, clocks that differ by over 2 s, revoked tokens under load, cuts between clients and nodes, and clusters of more than nine nodes.
