@@ -21,7 +21,6 @@ Independent testers (models) left these. Only one section is confirmed on real p
 
 ## From reading
 
-- `policy::loosest` recompresses unchanged bases while a backup or dump holds the old files. That frees nothing, and the account may then refuse launches.
 - LZ4 leaves rows of hex or base64 plain, so trimming never recompresses them, and they may fill a disk sooner than before.
 - After 2 MB of plain data in a file, `Tree::list` can skip compressible rows that follow an incompressible one.
 - `Lanes::next` looks only at a tenant's oldest ready lane, so `cancel --kill` may wait while that owner rests.

@@ -5,9 +5,10 @@ The manual says that the cluster goes on working, and that only a node whose row
 
 **Found by** an independent tester (a model), from [a lead](DC-leads.md).
 
-**Cause.** This is read from the code. The files that a backup holds lower the free space, until `Upkeep::trim` begins. It calls `policy::loosest`, which compresses every unchanged base of LZ4 again.
+**Cause.** The files that a backup holds lower the free space, until `Upkeep::trim` begins. It calls `policy::loosest`, which compresses every unchanged base of LZ4 again.
 The backup holds the old files of those too, so each rewrite only takes more room. Every replica holds its files for a backup, so all of a place's nodes would do this together.
 
 **Test.** The case `store_room:new-rows-beside-a-backup`. The control has no backup.
 
-**Open.** Trimming could leave a base alone while a reader holds its file.
+**Fix.** Once a reader has kept a replaced snapshot for 2 s, trims and purges leave the bases of that snapshot. A purge that has left some is owed again. Bases that were written since are trimmed as before.
+`bases_that_a_reader_holds_are_not_rewritten_to_save_room` tests that in the engine.

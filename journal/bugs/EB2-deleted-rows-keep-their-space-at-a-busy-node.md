@@ -5,9 +5,11 @@ The manual says that space comes back within about a minute after deletes. Relea
 
 **Found by** an independent tester (a model).
 
-**Cause.** This is read from the code. `Upkeep::needs_purge` asks for a tight disk, or for states that have shrunk by half. Any other purge waits until there has been no flush for 10 s.
+**Cause.** `Upkeep::needs_purge` asks for a tight disk, or for states that have shrunk by half. Any other purge waits until there has been no flush for 10 s.
 `policy::first_to_merge` weighs deletions only once a merge is due for another reason.
 
 **Test.** The case `store_room:deletes-at-a-busy-node`. The control has no other writes.
 
-**Open.** No write is refused because of it, as far as we saw: the disk was roomy.
+**Fix.** A busy store is purged once its states have stayed a sixteenth below their peak for 30 s. That is the shrinkage for which an idle one is. `a_busy_store_is_purged_once_it_has_stayed_smaller` tests the rule.
+
+**Cost.** Such a purge rewrites every shard that has garbage. It rests four times as long as it works, so it takes at most a fifth of a core.

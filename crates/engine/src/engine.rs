@@ -5,7 +5,7 @@ use std::fs;
 use std::ops::ControlFlow::{Break, Continue};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{Mutex, MutexGuard};
 
@@ -53,6 +53,8 @@ pub struct Engine {
     owner: u64,
     thrift: Mutex<Thrift>,
     is_crowded: AtomicBool,
+    /// A reader keeps the files that have lower ids.
+    held_below: AtomicU64,
     /// Held while the manifest is replaced, which waits for syncs.
     committing: Mutex<()>,
     newest: Mutex<Snapshot>,
@@ -98,6 +100,7 @@ impl Engine {
             owner: options.owner,
             thrift: Mutex::default(),
             is_crowded: false.into(),
+            held_below: 0.into(),
             committing: Mutex::default(),
             newest: Mutex::new(Snapshot::new(shards, &folder.cache)),
             folder,
@@ -191,6 +194,23 @@ impl Engine {
         *self.thrift.lock() = thrift;
     }
 
+    /// Names the newest snapshot that a reader will keep for long. To rewrite its bases would only take more room, so trims
+    /// and purges leave them.
+    pub fn set_held(&self, snapshot: Option<&Snapshot>) {
+        let last = snapshot.and_then(|it| it.shards.files().last());
+        self.held_below.store(last.map_or(0, |it| it.id() + 1), Ordering::Relaxed);
+    }
+
+    pub fn has_held_files(&self) -> bool {
+        self.held_below.load(Ordering::Relaxed) > 0
+    }
+
+    fn may_shrink(&self, compactions: &Compactions, shard: &Shard) -> bool {
+        let held_below = self.held_below.load(Ordering::Relaxed);
+        !compactions.busy.contains(&shard.from)
+            && shard.runs.first().is_none_or(|base| base.file.id() >= held_below)
+    }
+
     /// Says whether the store outgrows the page cache. Compactions then take out of it what they write for no reader.
     pub fn set_crowded(&self, is_crowded: bool) {
         self.is_crowded.store(is_crowded, Ordering::Relaxed);
@@ -214,7 +234,7 @@ impl Engine {
     /// compressed for the present thrift. Returns whether it did.
     pub fn trim(&self) -> Result<bool, Error> {
         let compactions = self.compactions.lock();
-        let is_free = |shard: &Shard| !compactions.busy.contains(&shard.from);
+        let is_free = |shard: &Shard| self.may_shrink(&compactions, shard);
         let shards = self.snapshot().shards;
         let thrift = *self.thrift.lock();
         let merge = match policy::dirtiest(&shards, is_free, thrift, self.file_bytes) {
@@ -233,7 +253,7 @@ impl Engine {
         let (done, ahead) = shards.list.split_at(shards.position_of(&compactions.last_purged) + 1);
         let mut merges = Vec::new();
         for shard in ahead.iter().chain(done) {
-            if !compactions.busy.contains(&shard.from) && has_waste(shard, &forgotten)? {
+            if self.may_shrink(&compactions, shard) && has_waste(shard, &forgotten)? {
                 compactions.last_purged = shard.from.clone();
                 merges.push(Merge::whole(shard));
                 break;

@@ -140,3 +140,16 @@ fn the_utmost_thrift_trims_garbage_that_less_leaves() {
     engine.set_thrift(Thrift::Utmost);
     assert!(engine.trim().unwrap());
 }
+
+#[test]
+fn bases_that_a_reader_holds_are_not_rewritten_to_save_room() {
+    let folder = tempfile::tempdir().unwrap();
+    let (engine, mut batch) = (rewritten(folder.path(), Thrift::None, |_| ()), Batch::default());
+    engine.set_held(Some(&engine.snapshot()));
+    (0..20_000).step_by(5).for_each(|it| batch.set(space(1), &key(it), None));
+    engine.flush(&mut batch).unwrap();
+    engine.set_thrift(Thrift::Utmost);
+    assert!(!engine.trim().unwrap() && !engine.purge().unwrap());
+    engine.set_held(None);
+    assert!(engine.trim().unwrap());
+}

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use waypoint_engine::{Engine, Error, Snapshot};
@@ -14,6 +15,9 @@ use waypoint_place::{Base, Finder, Visitor};
 
 use super::failure::Failure;
 use super::in_engine;
+
+/// A reader that still has a snapshot so long after it was replaced is copying a state.
+const HELD_FOR_LONG: Duration = Duration::from_secs(2);
 
 pub struct Bases {
     engine: Arc<Engine>,
@@ -25,7 +29,8 @@ struct State {
     current: BTreeMap<Space, Weak<SpaceBase>>,
     newest: Arc<Snapshot>,
     /// To drop a snapshot may delete files. That is kept from the threads of readers, because the disk may hang.
-    older: Vec<Arc<Snapshot>>,
+    /// Each has the time at which it was replaced.
+    older: Vec<(Arc<Snapshot>, Instant)>,
 }
 
 struct SpaceBase {
@@ -73,11 +78,14 @@ impl Bases {
     pub fn refresh(&self) -> bool {
         let mut state = self.state.lock();
         let replaced = std::mem::replace(&mut state.newest, Arc::new(self.engine.snapshot()));
-        state.older.push(replaced);
+        state.older.push((replaced, Instant::now()));
         for base in state.current.values().filter_map(Weak::upgrade) {
             *base.snapshot.lock() = Arc::clone(&state.newest);
         }
-        let unused: Vec<_> = state.older.extract_if(.., |it| Arc::strong_count(it) == 1).collect();
+        let unused: Vec<_> =
+            state.older.extract_if(.., |(it, _)| Arc::strong_count(it) == 1).collect();
+        let held = state.older.iter().rfind(|(_, since)| since.elapsed() >= HELD_FOR_LONG);
+        self.engine.set_held(held.map(|(snapshot, _)| &**snapshot));
         let are_some_held = !state.older.is_empty();
         drop(state);
         drop(unused);

@@ -24,6 +24,8 @@ const RECHECK_INTERVAL: Duration = Duration::from_secs(1);
 const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 /// Unless the disk is tight, a purge is followed by a pause of this many times its length.
 const PAUSE_PER_PURGE: u32 = 4;
+/// A busy store is purged once its states have stayed smaller for this long.
+const SHRUNK_FOR: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_secs(3);
 const GARBAGE_BYTES_MIN: u64 = 1 << 20;
 /// The last deletions of some work come in the flushes after its purge. If that has left the store smaller than this,
@@ -52,6 +54,7 @@ pub struct Upkeep {
     purged_bytes: u64,
     /// Whether something has been freed, which is worth a purge once the store is idle.
     has_garbage: bool,
+    shrunk_since: Option<Instant>,
     flushed_at: Instant,
     next_purge: Instant,
     aftermath_until: Instant,
@@ -68,6 +71,7 @@ impl Upkeep {
             peak_live_bytes: stored_bytes,
             purged_bytes: 0,
             has_garbage: false,
+            shrunk_since: None,
             flushed_at: now,
             next_purge: now,
             aftermath_until: now,
@@ -111,6 +115,8 @@ impl Upkeep {
         (self.live_bytes, self.flushed_at) = (live_bytes, Instant::now());
         self.peak_live_bytes = self.peak_live_bytes.max(live_bytes);
         self.has_garbage |= has_forgotten || self.has_shrunk_by(16) || self.is_mostly_garbage();
+        self.shrunk_since =
+            self.has_shrunk_by(16).then(|| self.shrunk_since.unwrap_or(self.flushed_at));
     }
 
     fn has_shrunk_by(&self, fraction: u64) -> bool {
@@ -131,7 +137,8 @@ impl Upkeep {
     }
 
     fn needs_purge(&self) -> bool {
-        let is_wasteful = self.has_shrunk_by(2) || self.is_mostly_garbage();
+        let stays_shrunk = self.shrunk_since.is_some_and(|it| it.elapsed() >= SHRUNK_FOR);
+        let is_wasteful = stays_shrunk || self.has_shrunk_by(2) || self.is_mostly_garbage();
         let is_aftermath =
             Instant::now() < self.aftermath_until && self.store.disk_bytes() <= SMALL_BYTES_MAX;
         self.needs_room() || is_aftermath || (is_wasteful && self.next_purge <= Instant::now())
@@ -165,11 +172,12 @@ impl Upkeep {
         }
         // Flushes go on making garbage, so this must end by itself. If one file has no room, the next may free some.
         let (mut had_room, earlier_bytes) = (true, store.disk_bytes());
-        let shards = store.engine.snapshot().shard_count();
+        let (shards, mut was_held) = (store.engine.snapshot().shard_count(), false);
         for _ in 0..2 * shards {
             if self.has_grown_back() {
                 return;
             }
+            was_held |= store.engine.has_held_files();
             let purged = store.unless_full(store.engine.purge());
             store.note_change();
             had_room &= purged.is_ok();
@@ -180,7 +188,10 @@ impl Upkeep {
         if earlier_bytes > store.disk_bytes() + GARBAGE_BYTES_MIN {
             self.aftermath_until = Instant::now() + AFTERMATH;
         }
-        if had_room {
+        if had_room && was_held {
+            // It has left what a reader holds, so it is owed again.
+            (self.has_garbage, self.purged_bytes) = (true, store.disk_bytes());
+        } else if had_room {
             (self.peak_live_bytes, self.purged_bytes) = (self.live_bytes, store.disk_bytes());
         } else {
             // Each attempt takes the log's last room for a moment.
@@ -245,5 +256,20 @@ mod tests {
         store.live_bytes.store(0, Relaxed);
         upkeep.purge();
         assert!(store.disk_bytes() < stored_bytes);
+    }
+
+    #[test]
+    fn a_busy_store_is_purged_once_it_has_stayed_smaller() {
+        let root = tempfile::tempdir().unwrap();
+        let mut upkeep = Upkeep::new(open(&root));
+        let mut is_due_after = |megabytes: u64, time: Duration| {
+            upkeep.hear(News { live_bytes: megabytes << 20, has_forgotten: false });
+            upkeep.shrunk_since.iter_mut().for_each(|it| *it -= time);
+            upkeep.needs_purge()
+        };
+        let half = SHRUNK_FOR / 2;
+        let flushes = [(100, half), (70, half), (100, half), (70, half), (70, half)];
+        let verdicts = flushes.map(|(megabytes, time)| is_due_after(megabytes, time));
+        assert_eq!(verdicts, [false, false, false, false, true]);
     }
 }
