@@ -239,7 +239,7 @@ impl Node {
                 &self.topology.directory,
                 *term,
                 &has_program,
-                from,
+                from.clone(),
             );
             match wanted {
                 Wanted::Everything => unread.extend(next.map(|next| ((place, next), wanted))),
@@ -262,7 +262,8 @@ impl Node {
         }
         let command = salvage.commands.entry(to).or_default().pop_front();
         if reply == Some(Reply::DoneInPart)
-            && let Some((portion, batch)) = salvage.current.zip(command.as_ref().and_then(batch_of))
+            && let Some((portion, batch)) =
+                salvage.current.clone().zip(command.as_ref().and_then(batch_of))
         {
             salvage.postponed.entry(portion).or_default().insert((to, batch));
         }

@@ -1,20 +1,23 @@
 //! A launch's part in a loss recovery: deciding, at its home, which of its agents were lost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
 use super::Remains;
 use super::launch::{Effects, Launch};
 use super::mailbox::LEFTOVERS_BYTES_MAX;
-use super::parts::LaunchMut;
+use super::parts::{LaunchMut, Parts, Whole};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::leftovers::LeftoverKind;
 use crate::agent::post::{Address, Awaited, End, LiveAgents, Post};
 use crate::agent::report::Report;
 use crate::agent::resident::Wakeup;
+use crate::common::sizes;
 use crate::common::version::VERSION_14;
 use crate::ids::{AgentId, PlaceId};
+use crate::store::map::Value;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LossCheck {
@@ -52,9 +55,43 @@ impl Launch {
         self.loss_check.as_ref().is_some_and(|loss_check| !loss_check.seen.is_empty())
     }
 
+    /// About how much memory the record takes once its living agents are listed.
+    pub fn listed_bytes(&self) -> u64 {
+        self.memory_bytes() as u64 + self.live_agents * (2 * sizes::AGENT_ID) as u64
+    }
+
     /// Whether a rebuilt launch has gone on at its stand-in, so that no replica's word on its end is needed.
     pub fn has_outlived_its_home(&self) -> bool {
         self.was_seen_alive() || self.has_ended()
+    }
+}
+
+impl<R: Deref<Target = Launch>, P: Deref<Target = Parts>> Whole<R, P> {
+    /// Whether any of the launch's letters were lost. A lost letter may have held a message or a birth,
+    /// so what follows it may not be what the program's source says. The whole launch is then stopped.
+    fn has_gap(&self, loss_check: &LossCheck) -> bool {
+        self.has_lost_letters
+            || loss_check
+                .letters_sent
+                .iter()
+                .any(|(machine, sent)| self.lacks_letters(*machine, *sent))
+            || loss_check.unseen.iter().any(|agent| self.has_unread_letters(*agent))
+    }
+
+    /// Whether the home has yet to read some of the first `sent` letters of a machine that has not
+    /// ended.
+    fn lacks_letters(&self, machine: AgentId, sent: u64) -> bool {
+        !self.has_seen_end_of(machine) && self.letters_read(machine).is_none_or(|read| read < sent)
+    }
+
+    fn has_unread_letters(&self, machine: AgentId) -> bool {
+        self.machines().get(machine).is_some_and(|each| !each.early.is_empty())
+    }
+
+    /// If not, a judgement leaves its output and its results in the store.
+    pub fn may_be_harmed(&self) -> bool {
+        let is_harmed = |it: &LossCheck| !it.unseen.is_empty() || self.has_gap(it);
+        self.is_rebuilt || self.has_ended() || self.loss_check.as_deref().is_some_and(is_harmed)
     }
 }
 
@@ -115,17 +152,6 @@ impl LaunchMut<'_> {
         let loss_check = self.loss_check.get_or_insert_default();
         (loss_check.unseen, loss_check.letters_sent) = (unseen, letters_sent);
         loss_check.seen.clear();
-    }
-
-    /// Whether any of the launch's letters were lost. A lost letter may have held a message or a birth,
-    /// so what follows it may not be what the program's source says. The whole launch is then stopped.
-    fn has_gap(&self, loss_check: &LossCheck) -> bool {
-        self.has_lost_letters
-            || loss_check
-                .letters_sent
-                .iter()
-                .any(|(machine, sent)| self.lacks_letters(*machine, *sent))
-            || loss_check.unseen.iter().any(|agent| self.has_unread_letters(*agent))
     }
 
     pub fn judge(&mut self, lost_place: PlaceId, effects: &mut Effects) {

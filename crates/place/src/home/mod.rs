@@ -18,6 +18,7 @@ mod particulars;
 mod parts;
 mod plan;
 mod records;
+mod salvaged;
 mod saved;
 pub mod search;
 mod senders;
@@ -38,8 +39,9 @@ pub use self::credits::{CreditDecision, Fill, Fills};
 pub use self::inbound::{Inbound, Known, Verdict};
 pub use self::launch::{CHILD_BYTES, Effects, Launch};
 pub use self::outcomes::{OutcomeStore, Outcomes};
-pub use self::parts::LaunchMut;
 use self::parts::Parts;
+pub use self::parts::{LaunchMut, LaunchRef};
+pub use self::salvaged::Remains;
 pub use self::witnessed::ListId;
 use self::witnessed::Witnessed;
 use crate::agent::cancellation::Cancellation;
@@ -48,7 +50,7 @@ use crate::agent::report::outcome_bytes;
 use crate::agent::report::{Outcome, Report};
 use crate::agent::trace::Trace;
 use crate::command::view::{Tally, View};
-use crate::command::{Found, Printed, Rejection, Reply, Results, SalvagedLeftovers, Trust};
+use crate::command::{Found, Rejection, Reply, Results, SalvagedLeftovers, Trust};
 use crate::common::ledger::Ledger;
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp, owner_of};
 use crate::store::alarms::Alarms;
@@ -99,13 +101,13 @@ pub struct Home {
     pub loss: Loss,
     /// At a stand-in: the outcomes that witnesses and surviving replicas had, until their launches are judged.
     /// See `state/judgement.rs`.
-    pub salvaged: BTreeMap<LaunchKey, Found>,
+    pub salvaged: Shelf<LaunchKey, Found>,
     /// The outcomes that they have named, and that have yet to come. Each has the least trust that will do.
     pub promised: BTreeMap<LaunchKey, Trust>,
     /// What such replicas had of launches that were running, likewise.
-    pub remains: BTreeMap<LaunchKey, Remains>,
+    pub remains: Shelf<LaunchKey, Remains>,
     /// Of the images that such replicas have sent of each agent, the newest one's progress and its replica's clock.
-    pub newest_images: BTreeMap<(LaunchKey, AgentId), (u64, Timestamp)>,
+    pub newest_images: Shelf<(LaunchKey, AgentId), (u64, Timestamp)>,
     /// Batches that the place forgot before it retired. Its successor could not forget them at the
     /// handover, because it still had running launches in them.
     pub forgotten: BTreeSet<Name>,
@@ -121,12 +123,6 @@ pub struct Home {
     pub asking: BTreeSet<LaunchKey>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Remains {
-    pub agents: BTreeMap<AgentId, Report>,
-    pub printed: Printed,
-}
-
 /// Whether this home stands in for one that was lost with all its records.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Loss {
@@ -136,6 +132,19 @@ pub enum Loss {
     Uncounted,
     /// These batches may have had launches here.
     Of(BTreeSet<Name>),
+    /// The same, while some launches have yet to be judged. It needs format 16.
+    Judging(BTreeSet<Name>),
+}
+
+impl Loss {
+    /// Whether the home may lack something that readers have been shown, and so must not answer them.
+    pub fn is_being_recovered(&self) -> bool {
+        matches!(self, Loss::Uncounted | Loss::Judging(_))
+    }
+
+    fn batches(&self) -> Option<&BTreeSet<Name>> {
+        if let Loss::Of(batches) | Loss::Judging(batches) = self { Some(batches) } else { None }
+    }
 }
 
 impl Home {
@@ -164,15 +173,17 @@ impl Home {
         ClaimList => claims.batches,
         ListOfCopiedClaims => copies.batches,
         WitnessedList => witnessed.lists,
+        SalvagedOutcome => salvaged,
+        Remains => remains,
+        NewestImage => newest_images,
     }
 
     /// See [`State::header_bytes`](crate::State::header_bytes).
     pub fn header_bytes(&self) -> usize {
-        let lost = if let Loss::Of(batches) = &self.loss { batches.len() } else { 0 };
+        let lost = self.loss.batches().map_or(0, BTreeSet::len);
         let of_batches = self.untold.len() + self.unshown.len() + self.uncopied.len() + lost;
         let of_launches = self.owing.len() + self.asking.len() + self.promised.len();
-        let entries =
-            of_batches + of_launches + self.newest_images.len() + self.inbound.others.len();
+        let entries = of_batches + of_launches + self.inbound.others.len();
         let of_shelves: usize = self.shelves().map(|(_, it)| it.header_bytes()).sum();
         entries * HEADER_ENTRY_BYTES + of_shelves + self.inbound.windows.memory_bytes()
     }
@@ -205,12 +216,18 @@ impl Home {
 
     pub fn learn_of_lost_batches(&mut self, batches: &[Name]) {
         if self.loss == Loss::Uncounted {
-            self.loss = Loss::Of(batches.iter().cloned().collect());
+            self.loss = Loss::Judging(batches.iter().cloned().collect());
+        }
+    }
+
+    pub fn end_judging(&mut self) {
+        if let Loss::Judging(batches) = &mut self.loss {
+            self.loss = Loss::Of(std::mem::take(batches));
         }
     }
 
     pub fn learn_late_of_lost_batch(&mut self, batch: &Name) {
-        if let Loss::Of(batches) = &mut self.loss {
+        if let Loss::Of(batches) | Loss::Judging(batches) = &mut self.loss {
             batches.insert(batch.clone());
         }
     }
@@ -218,7 +235,7 @@ impl Home {
     /// Whether the batch existed when this place was lost. The loss recovery has then rebuilt the records
     /// and claims of the launches that left a trace elsewhere, but there may have been others.
     pub fn may_lack_launches_of(&self, batch: &Name) -> bool {
-        matches!(&self.loss, Loss::Of(batches) if batches.contains(batch))
+        self.loss.batches().is_some_and(|it| it.contains(batch))
     }
 
     /// Whether the launch may have been here before the loss, although nothing has named it so far.
@@ -347,8 +364,10 @@ impl Home {
     }
 
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
-        let of_outcomes = self.salvaged.values().filter_map(|found| found.outcome.program());
-        let reports = self.remains.values().flat_map(|it| it.agents.values());
+        let of_outcomes = self.salvaged.active().values().filter_map(|it| it.outcome.program());
+        let of_outcomes = of_outcomes.chain(self.salvaged.shelved_programs());
+        let of_outcomes = of_outcomes.chain(self.remains.shelved_programs());
+        let reports = self.remains.active().values().flat_map(|it| it.agents.values());
         let of_batches = self.batches.active().values().flat_map(|it| it.programs.iter().copied());
         let of_batches = of_batches.chain(self.batches.shelved_programs());
         let of_outcomes = of_outcomes.chain(self.witnessed.programs());
@@ -364,7 +383,7 @@ impl Home {
         with_launchers: impl Iterator<Item = Name>,
         is_forgotten: impl Fn(&Name) -> bool,
     ) -> Result<View, Rejection> {
-        if self.loss == Loss::Uncounted {
+        if self.loss.is_being_recovered() {
             return Err(Rejection::Busy);
         }
         let first = prefix.max(after).clone();

@@ -16,6 +16,11 @@ impl Home {
         Some(self.records.get(&self.key_of_record(key)?)?)
     }
 
+    /// Like `launch`, but the record does not stay in memory.
+    pub fn read_launch(&self, key: &LaunchKey) -> Option<Arc<Launch>> {
+        self.records.read(&self.key_of_record(key)?)
+    }
+
     pub fn whole_launch(&self, key: &LaunchKey) -> Option<LaunchRef<'_>> {
         Some(self.with_parts(self.launch(key)?))
     }

@@ -293,9 +293,16 @@ impl Leader {
             return Err(Rejection::Busy);
         }
         if !loss_recovery.has_begun(&order) {
+            if self.draft.state().is_walking() {
+                return Err(Rejection::Busy);
+            }
             self.draft.change(Change::Clock(self.clock.now()));
             self.pass_closed_for_lost_registry(context, &order);
             self.draft.change(Change::LossRecovery(order));
+            if self.draft.state().is_walking() {
+                let bytes_max = self.draft.state().prompt_walk_bytes();
+                self.draft.change(Change::Walk { bytes_max });
+            }
         }
         self.end_calls_of_lost_agents(context)?;
         let owes_copies = match phase {

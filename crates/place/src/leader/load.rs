@@ -1,5 +1,5 @@
-//! The one check for room that parked agents, the parts of ended launches, and large outcomes pass on their way into memory.
-//! `state/due.rs` lists them.
+//! The one check for room that parked agents, the parts of ended launches, large outcomes and the pages of a loss
+//! recovery pass on their way into memory. `state/due.rs` lists them.
 //!
 //! Each is loaded once it fits, by the rule of `room.rs`. Other places count on the same free memory, and hear of a load
 //! only after its commit. So a place loads only its small share at a time. For more it needs its host's *leave*, which
@@ -300,6 +300,8 @@ impl Leader {
             }
             Stored::Agent(id) => Change::Swap { id, needed_bytes: None },
             Stored::Parts { home } => Change::EndLaunch { home, launch: Box::new(launch) },
+            // It may have grown since it was measured.
+            Stored::Page => Change::Walk { bytes_max: bytes + bytes / 4 },
             Stored::Copy => {
                 self.loader.keeps_leave_until = Some(context.now + PAUSE_MAX);
                 self.copier.give_room(&launch.batch);

@@ -230,6 +230,10 @@ pub enum Change {
     },
     /// Adds these launches to the list that `Announce` sends, and brings it up to date. It needs format 16.
     Relist(Vec<LaunchKey>),
+    /// Goes on with a loss recovery's walk, as far as this much memory allows. It needs format 16.
+    Walk {
+        bytes_max: u64,
+    },
 
     /// Does nothing. It stays last, so that it changes no other variant's number.
     #[cfg(feature = "trial-version")]

@@ -36,6 +36,8 @@ pub enum Stored {
     },
     /// A large outcome that is to be sent to another place. Only the leader lists these.
     Copy,
+    /// The next launches or outcomes of a loss recovery. See `loss_walk.rs`.
+    Page,
 }
 
 impl State {
@@ -43,7 +45,8 @@ impl State {
     pub(crate) fn all_due(&self) -> impl Iterator<Item = Due> {
         let woken = self.swapped.iter().filter(|(_, (needed_bytes, _))| *needed_bytes == 0);
         let agents = woken.map(|((_, id), (_, launch))| self.agent_as_due(launch.clone(), *id));
-        agents.chain(self.endings().into_iter().flatten().map(|((home, launch), bytes)| Due {
+        let others = agents.chain(self.page_as_due());
+        others.chain(self.endings().into_iter().flatten().map(|((home, launch), bytes)| Due {
             launch: launch.clone(),
             what: Stored::Parts { home: *home },
             bytes: *bytes,

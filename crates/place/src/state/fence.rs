@@ -20,6 +20,7 @@ impl State {
     pub(super) fn fence(&mut self, losses: Vec<(PlaceId, Era)>, events: &mut Vec<Event>) {
         for (lost, era) in losses {
             if self.loss_recovery.note_loss(lost, era) {
+                self.drop_walk();
                 self.shut_out(lost, era, events);
             }
         }

@@ -20,17 +20,11 @@ use crate::agent::cancellation::Cancellation;
 use crate::agent::leftovers::{Leftover, Leftovers, Origin};
 use crate::agent::report::{Outcome, Report};
 use crate::command::{Found, Salvaged, SalvagedLeftovers, Trust};
-use crate::common::version::VERSION_14;
+use crate::common::version::{VERSION_14, VERSION_16};
 use crate::home::{Home, Launch, Remains};
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId};
 
 impl State {
-    /// The size of the salvaged outcomes that wait to be judged. `size_bytes` leaves them out.
-    pub fn unjudged_bytes(&self) -> u64 {
-        let found = self.homes.values().flat_map(|home| home.salvaged.values());
-        found.map(|it| it.outcome.size_bytes() as u64).sum()
-    }
-
     /// Takes out the outcomes that the home `at` has from other sources. Of those that come too late, it leaves what
     /// can be kept beside the launch's outcome.
     pub(crate) fn drop_known_outcomes(&self, at: PlaceId, given: &mut Salvaged) {
@@ -43,7 +37,7 @@ impl State {
                 }
                 continue;
             }
-            match home.salvaged.get(&key).filter(|kept| kept.outcome == found.outcome) {
+            match home.salvaged.read(&key).filter(|kept| kept.outcome == found.outcome) {
                 Some(kept) if kept.trust < found.trust => {
                     given.confirmed.push((key.id, found.trust))
                 }
@@ -64,11 +58,11 @@ impl State {
         let outcomes =
             given.outcomes.iter().map(|it| &it.outcome).filter(|it| it.saved_bytes() > 0);
         let outcomes = outcomes.map(|outcome| {
-            let kept = home.salvaged.get(&key(&outcome.id)).map(|found| found.outcome.clone());
+            let kept = home.salvaged.read(&key(&outcome.id)).map(|found| found.outcome.clone());
             let kept = kept.or_else(|| home.outcomes(&given.batch).get_with_states(&outcome.id));
             outcome.saved_bytes().saturating_sub(kept.map_or(0, |kept| kept.saved_bytes()))
         });
-        let is_new = |id, agent| !home.newest_images.contains_key(&(key(id), agent));
+        let is_new = |id, agent| !home.newest_images.contains(&(key(id), agent));
         let agents = given.agents.iter().filter(|(id, it)| is_new(id, it.agent));
         let agents = agents.map(|(_, it)| it.saved_bytes());
         let left = given.left.iter().filter_map(|(id, agent, saved)| {
@@ -90,7 +84,7 @@ impl State {
             return;
         };
         outcomes.extend(given.confirmed.into_iter().filter_map(|(id, trust)| {
-            Some(Found { outcome: home.salvaged.get(&key(&id))?.outcome.clone(), trust })
+            Some(Found { outcome: home.salvaged.read(&key(&id))?.outcome.clone(), trust })
         }));
         let arrived: Vec<LaunchKey> = outcomes.iter().map(|it| key(&it.outcome.id)).collect();
         for (id, trust) in given.promised {
@@ -105,34 +99,48 @@ impl State {
         agents.retain(|(id, copy)| {
             // A report whose state is yet to come must not pass for the state, nor replace one.
             if copy.saved_bytes() == 0 && !copy.is_state_left {
-                return !home.newest_images.contains_key(&(key(id), copy.agent));
+                return !home.newest_images.contains(&(key(id), copy.agent));
             }
-            let newest = home.newest_images.entry((key(id), copy.agent)).or_default();
+            let newest =
+                home.newest_images.get_or_insert_with(&(key(id), copy.agent), Default::default);
             *newest = (copy.progress(), clock).max(*newest);
             *newest == (copy.progress(), clock)
         });
-        let is_due = self.loss_recovery.is_judgement_due();
-        let is_in_time = |home: &Home, key: &LaunchKey| {
-            (is_due && home.launch(key).is_some()) || home.may_yet_learn_of(key)
-        };
         for (id, copy) in agents {
-            if is_in_time(home, &key(&id)) {
-                home.remains.entry(key(&id)).or_default().agents.insert(copy.agent, copy);
+            let (is_in_time, home) = (self.is_in_time(at, &key(&id)), self.home_mut(at));
+            if is_in_time {
+                remains_of(home, &key(&id)).agents.insert(copy.agent, copy);
             } else {
                 keep_late_state(home, &key(&id), &copy);
             }
         }
         for (id, printed) in given.printed {
+            let (is_in_time, home) = (self.is_in_time(at, &key(&id)), self.home_mut(at));
             let outcome = || home.outcomes(&batch).get(&id);
-            if is_in_time(home, &key(&id)) {
-                home.remains.entry(key(&id)).or_default().printed.merge(printed);
+            if is_in_time {
+                remains_of(home, &key(&id)).printed.merge(printed);
             } else if outcome().is_none_or(|it| !it.output.starts_with(&printed.text)) {
                 let (age, output) =
                     (printed.text.len(), Leftover::output(AgentId::FIRST, &printed.text));
                 home.keep_salvaged(&batch, salvaged(id, Origin::Output, age as u64, [output]));
             }
         }
+        if self.version >= VERSION_16 {
+            self.home_mut(at).shelve_salvaged();
+        }
         arrived.iter().for_each(|key| self.hear_of_outcome(at, key, events));
+    }
+
+    /// Whether what a replica has of this launch can still become part of its outcome.
+    fn is_in_time(&self, at: PlaceId, key: &LaunchKey) -> bool {
+        (self.is_judgement_due(at, key) && self.is_running(at, key))
+            || self.homes.get(&at).is_some_and(|home| home.may_yet_learn_of(key))
+    }
+
+    /// Whether the launch has an outcome here that readers may have had from its lost home.
+    pub(super) fn may_have_been_shown(&self, at: PlaceId, key: &LaunchKey) -> bool {
+        let Some(home) = self.homes.get(&at) else { return false };
+        home.salvaged.read(key).is_some_and(|it| it.witness().is_some() || has_witness(home, key))
     }
 
     /// Makes sure that a launch is judged, if the outcome that has come for it is awaited or is a witness's.
@@ -140,9 +148,9 @@ impl State {
         let Some(home) = self.homes.get_mut(&at) else { return };
         let was_awaited =
             home.batches.get_mut(&key.batch).is_some_and(|it| it.awaited.remove(&key.id));
-        if (was_awaited || home.salvaged.get(key).and_then(Found::witness).is_some())
+        if (was_awaited || home.salvaged.read(key).is_some_and(|it| it.witness().is_some()))
             && self.rebuild_record(at, key)
-            && !self.loss_recovery.is_judgement_due()
+            && !self.is_judgement_due(at, key)
         {
             self.judge_launch(at, key, at, events);
         }
@@ -183,9 +191,8 @@ impl State {
         events: &mut Vec<Event>,
     ) {
         let Some(home) = self.homes.get_mut(&at) else { return };
-        let is_awaited = home.promised.get(key) > home.salvaged.get(key).map(|it| &it.trust);
-        let is_promised_by_witness =
-            matches!(home.promised.get(key), Some(Trust::Logged { term: u64::MAX, .. }));
+        let is_awaited = home.promised.get(key).is_some_and(|it| Some(*it) > trust_of(home, key));
+        let is_promised_by_witness = has_witness(home, key);
         let (found, remains) =
             if is_awaited { Default::default() } else { take_salvaged(home, key) };
         let witness = found.as_ref().and_then(Found::witness);
@@ -246,7 +253,7 @@ impl State {
         events: &mut Vec<Event>,
     ) {
         let Some(home) = self.homes.get_mut(&at) else { return };
-        if home.promised.contains_key(key) || home.salvaged.contains_key(key) {
+        if home.promised.contains_key(key) || home.salvaged.contains(key) {
             return self.judge_launch(at, key, at, events);
         }
         let (_, mut remains) = take_salvaged(home, key);
@@ -259,8 +266,20 @@ impl State {
 }
 
 fn is_promise_news(home: &Home, key: &LaunchKey, trust: Trust) -> bool {
-    let known = home.promised.get(key).max(home.salvaged.get(key).map(|it| &it.trust));
-    known < Some(&trust) && is_unjudged(home, key)
+    home.promised.get(key).copied().max(trust_of(home, key)) < Some(trust) && is_unjudged(home, key)
+}
+
+fn trust_of(home: &Home, key: &LaunchKey) -> Option<Trust> {
+    home.salvaged.read(key).map(|it| it.trust)
+}
+
+/// Whether a witness has promised the launch's outcome.
+fn has_witness(home: &Home, key: &LaunchKey) -> bool {
+    matches!(home.promised.get(key), Some(Trust::Logged { term: u64::MAX, .. }))
+}
+
+fn remains_of<'a>(home: &'a mut Home, key: &LaunchKey) -> &'a mut Remains {
+    home.remains.get_or_insert_with(key, Remains::default)
 }
 
 fn take_salvaged(home: &mut Home, key: &LaunchKey) -> (Option<Found>, Remains) {
@@ -279,7 +298,7 @@ fn is_unjudged(home: &Home, key: &LaunchKey) -> bool {
 /// Keeps an outcome until its launch is judged.
 fn keep_outcome(home: &mut Home, key: LaunchKey, found: Found) {
     if is_unjudged(home, &key) {
-        let kept = home.salvaged.entry(key).or_insert_with(|| found.clone());
+        let kept = home.salvaged.get_or_insert_with(&key, || found.clone());
         let is_better = match without_states(&found.outcome) == without_states(&kept.outcome) {
             true => found.outcome.saved_bytes() > kept.outcome.saved_bytes(),
             false => found.trust > kept.trust,

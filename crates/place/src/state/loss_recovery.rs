@@ -27,6 +27,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::loss_walk::Task;
 use super::{Event, Item, State};
 use crate::agent::launch::KnownLaunch;
 use crate::agent::post::{LiveAgent, LiveAgents};
@@ -92,9 +93,9 @@ impl LossRecovery {
         self.reached >= (order.era, order.phase)
     }
 
-    /// Whether the launches have yet to be judged for the latest loss.
-    pub(super) fn is_judgement_due(&self) -> bool {
-        self.reached < (self.era, Phase::Judge)
+    /// For the latest loss.
+    pub(super) fn has_begun_judging(&self) -> bool {
+        self.reached >= (self.era, Phase::Judge)
     }
 
     pub fn batches(&self) -> Vec<Name> {
@@ -208,7 +209,7 @@ impl State {
         };
         let is_flushed =
             self.loss_recovery.marks.iter().all(|(to, mark)| self.outbox.floor(*to) >= *mark);
-        is_flushed && !self.residents.active().any(owes_a_step)
+        is_flushed && !self.is_walking() && !self.residents.active().any(owes_a_step)
     }
 
     pub(super) fn take_loss_recovery(&mut self, order: LossRecoveryOrder, events: &mut Vec<Event>) {
@@ -216,7 +217,7 @@ impl State {
         match order.phase {
             Phase::Fence => {}
             Phase::Watch => self.watch(&order, events),
-            Phase::List => self.list_living_agents(),
+            Phase::List => self.list_all_living_agents(),
             Phase::Part => self.note_partings(),
             Phase::Report => self.report_live_agents(&order, events),
             Phase::Judge => self.judge(&order, events),
@@ -237,7 +238,10 @@ impl State {
                 (home.era, home.loss) = (era, Loss::Uncounted);
             }
         }
-        self.drop_own_copies(events);
+        match self.version >= VERSION_16 {
+            true => self.begin_walk(Task::TakeOwnCopies),
+            false => self.drop_own_copies(events),
+        }
         self.loss_recovery.seen = Some(BTreeMap::new());
         for (_, parked) in self.residents.parked.starting_at(None) {
             self.loss_recovery.list_live_agents(&parked.resident, parked.resident.boundaries.len());
@@ -252,14 +256,25 @@ impl State {
         }
     }
 
-    fn list_living_agents(&mut self) {
+    fn list_all_living_agents(&mut self) {
         self.stop_awaiting_outcomes();
-        let unstarted: BTreeSet<&LaunchKey> = self.queue.launches().collect();
-        for home in self.homes.values_mut() {
-            for key in Vec::from_iter(home.running_from(None).map(|(key, _)| key)) {
-                home.update_record(&key, |it| it.list_living_agents(unstarted.contains(&key)));
-            }
+        if self.version >= VERSION_16 {
+            return self.begin_walk(Task::List);
         }
+        let unstarted: BTreeSet<LaunchKey> = self.queue.launches().cloned().collect();
+        for (at, key) in self.running_launches() {
+            self.list_living_agents(at, &key, unstarted.contains(&key));
+        }
+    }
+
+    pub(super) fn list_living_agents(&mut self, at: PlaceId, key: &LaunchKey, is_unstarted: bool) {
+        self.home_mut(at).update_record(key, |it| it.list_living_agents(is_unstarted));
+    }
+
+    /// Each with its home.
+    fn running_launches(&self) -> Vec<(PlaceId, LaunchKey)> {
+        let homes = self.homes.iter();
+        homes.flat_map(|(at, home)| home.running_from(None).map(|(key, _)| (*at, key))).collect()
     }
 
     fn note_partings(&mut self) {
@@ -324,31 +339,44 @@ impl State {
     }
 
     fn judge(&mut self, order: &LossRecoveryOrder, events: &mut Vec<Event>) {
-        // The lost place may have been the witness, or this place may now answer for it.
-        self.witness.owe_copies();
         let mut doubtful = Vec::new();
         if let Some(batches) = &order.batches {
             self.keep_list_of_doubts(batches);
             doubtful.extend(self.loss_recovery.doubtful.keys());
         }
-        let mut running = Vec::new();
-        for (id, home) in &mut self.homes {
-            home.learn_of_lost_batches(&doubtful);
-            running.extend(home.running_from(None).map(|(key, _)| (*id, key)));
+        self.homes.values_mut().for_each(|home| home.learn_of_lost_batches(&doubtful));
+        let latest_loss = order.lost.last().map_or(self.id, |(lost, _)| *lost);
+        if self.version >= VERSION_16 {
+            return self.begin_walk(Task::JudgeShown { latest_loss });
         }
         // The outcomes that have witnesses come first, so that they are shown at once.
+        let mut running = self.running_launches();
         running.sort_by_cached_key(|(home, key)| {
-            Reverse(self.homes[home].salvaged.get(key).map(|found| found.trust))
+            Reverse(self.homes[home].salvaged.read(key).map(|found| found.trust))
         });
-        let latest = order.lost.last().map_or(self.id, |(lost, _)| *lost);
-        for (home, key) in running {
-            let place = if self.loss_recovery.is_lost(home) { home } else { latest };
-            self.judge_launch(home, &key, place, events);
-        }
+        running.iter().for_each(|(at, key)| self.judge_for_loss(*at, key, latest_loss, events));
+        self.end_judging();
+    }
+
+    pub(super) fn judge_for_loss(
+        &mut self,
+        at: PlaceId,
+        key: &LaunchKey,
+        latest_loss: PlaceId,
+        events: &mut Vec<Event>,
+    ) {
+        let place = if self.loss_recovery.is_lost(at) { at } else { latest_loss };
+        self.judge_launch(at, key, place, events);
+    }
+
+    pub(super) fn end_judging(&mut self) {
+        // The lost place may have been the witness, or this place may now answer for it.
+        self.witness.owe_copies();
         for home in self.homes.values_mut() {
-            let mut remains = std::mem::take(&mut home.remains);
-            remains.retain(|key, _| home.may_yet_learn_of(key));
-            home.remains = remains;
+            home.end_judging();
+            for key in Vec::from_iter(home.remains.keys().filter(|it| !home.may_yet_learn_of(it))) {
+                home.remains.remove(&key);
+            }
             // It matters only for outcomes that have yet to be shown.
             let matters = |batch: &Batch| self.version < VERSION_16 || !batch.unshown().is_empty();
             let judged = home.batches.active_mut().filter(|(_, batch)| matters(batch));

@@ -18,6 +18,7 @@ mod launchers;
 mod launches;
 mod left;
 pub mod loss_recovery;
+mod loss_walk;
 mod lost_mail;
 mod options;
 mod outbox;
@@ -432,6 +433,7 @@ impl State {
             Change::NoteRetirements(count) => self.note_retirements(count),
             Change::Skip { to, next } => *self.outbox.next.get_mut(to) = next,
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
+            Change::Walk { bytes_max } => self.walk_on(bytes_max, events),
             Change::SetCapacity { capacity, session } => {
                 (self.capacity, self.capacity_session) = (capacity, session)
             }

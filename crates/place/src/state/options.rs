@@ -22,4 +22,6 @@ pub enum StateOption {
     BatchHomes(super::registry::BatchHomes),
     /// It needs format 16.
     Listed(Arc<crate::agent::cancellation::Listed>),
+    /// It needs format 16.
+    Walk(Box<super::loss_walk::Walk>),
 }

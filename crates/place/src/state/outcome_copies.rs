@@ -61,6 +61,15 @@ impl State {
 
     /// The copies whose homes have been lost, and which their stand-ins lack.
     pub(crate) fn outcomes_to_return(&self) -> impl Iterator<Item = Consignment> {
+        self.unreturned_copies().filter(|it| !self.homes.contains_key(&it.list.home))
+    }
+
+    /// The same, if this place is the stand-in. It takes those without a letter, and so needs no room on the disks.
+    pub(super) fn own_copies(&self) -> impl Iterator<Item = Consignment> {
+        self.unreturned_copies().filter(|it| self.homes.contains_key(&it.list.home))
+    }
+
+    fn unreturned_copies(&self) -> impl Iterator<Item = Consignment> {
         let all = self.loss_recovery.losses().flat_map(move |(lost, era)| {
             self.homes.iter().flat_map(move |(&witness, home)| {
                 home.witnessed.before(lost, era).map(move |(id, list)| {
@@ -268,13 +277,18 @@ impl State {
         events.push(Event::CopiesOwed);
     }
 
-    /// Drops the copies whose homes are now at this place too. A stand-in takes its own first, which needs no letter,
-    /// and so no room on the disks.
+    /// Drops the copies whose homes are now at this place too. A stand-in takes its own first.
     pub(super) fn drop_own_copies(&mut self, events: &mut Vec<Event>) {
-        let own = self.outcomes_to_return().filter(|it| self.homes.contains_key(&it.list.home));
-        for owed in own.collect::<Vec<_>>() {
-            self.read(owed.list.home, self.id, self.letter_for(&owed), events);
-        }
+        Vec::from_iter(self.own_copies()).iter().for_each(|it| self.take_own_copies(it, events));
+        self.drop_own_lists();
+    }
+
+    pub(super) fn take_own_copies(&mut self, owed: &Consignment, events: &mut Vec<Event>) {
+        self.read(owed.list.home, self.id, self.letter_for(owed), events);
+        self.settle_consignment(owed.list.home, owed.clone(), events);
+    }
+
+    pub(super) fn drop_own_lists(&mut self) {
         let own: Vec<PlaceId> = self.homes.keys().copied().collect();
         for home in self.homes.values_mut() {
             own.iter().for_each(|id| home.witnessed.remove_home(&mut home.outcome_store, *id));

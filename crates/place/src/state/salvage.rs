@@ -22,7 +22,7 @@ use crate::command::{Command, Found, SalvagedLeftovers, Trust};
 use crate::common::directory::{Directory, Standing};
 use crate::common::fields::account_for_fields;
 use crate::handoff::letter::Letter;
-use crate::home::Home;
+use crate::home::{Home, Launch, LaunchRef};
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId};
 
 impl State {
@@ -64,12 +64,20 @@ impl State {
         for (id, home) in &mut state.homes {
             let is_same = |(own, it): &(_, &Home)| (*own, it.era) == (id, home.era);
             let sure = self.homes_held().find(is_same).map(|(_, home)| home);
-            for key in Vec::from_iter(home.running_from(None).map(|(key, _)| key)) {
+            let is_changed = |(key, record): &(LaunchKey, Arc<Launch>)| {
+                sure.and_then(|it| it.read_launch(key)).is_none_or(|it| it != *record)
+            };
+            for key in Vec::from_iter(home.running_from(None).filter(is_changed).map(|it| it.0)) {
                 let earlier = sure.and_then(|it| it.whole_launch(&key));
                 home.update_record(&key, |launch| launch.take_back_output(earlier));
             }
-            for name in Vec::from_iter(home.batches.keys()) {
-                let count = sure.and_then(|it| it.batch(&name)).map_or(0, |it| it.outcomes.len());
+            let sure_count = |name: &Name| {
+                sure.and_then(|it| it.batches.read(name)).map_or(0, |it| it.outcomes.len())
+            };
+            let longer =
+                home.batches.iter().filter(|(name, it)| it.outcomes.len() > sure_count(name));
+            for name in Vec::from_iter(longer.map(|(name, _)| name)) {
+                let count = sure_count(&name);
                 let Some(batch) = home.batches.get_mut(&name) else { continue };
                 let doubtful = home.outcome_store.split_off(&mut batch.outcomes, count);
                 for outcome in doubtful.into_iter().map(Arc::unwrap_or_clone) {
@@ -92,17 +100,20 @@ impl State {
                     home.salvaged.insert(key, Found { outcome, trust });
                 }
             }
-            home.salvaged.extend(sure.into_iter().flat_map(|it| it.salvaged.clone()));
+            for (key, found) in sure.into_iter().flat_map(|it| it.salvaged.iter()) {
+                if home.salvaged.read(&key).is_none_or(|it| it != found) {
+                    home.salvaged.insert(key, found.into_owned());
+                }
+            }
         }
         state
     }
 
-    /// All but the lists of outcomes and the parked agents, which `salvage_rounds.rs` has added.
+    /// All but the outcomes, the launches' records and the parked agents, which `salvage_rounds.rs` has added.
     pub(super) fn salvage_work_under_way(
         &self,
         parts: &mut Parts<'_>,
         is_lost: &impl Fn(PlaceId) -> bool,
-        term: u64,
     ) {
         // Launches that wait for room or for a witness have records or claims. A source keeps what it has half handed over.
         account_for_fields! {
@@ -114,7 +125,7 @@ impl State {
                 is_newcomer places_told sessions launchers document stamp swapped backup outside
                 options
         }
-        for (&id, home) in self.homes_held().filter(|(id, _)| is_lost(**id)) {
+        for (_, home) in self.homes_held() {
             account_for_fields! {
                 Home: home;
                 handles: claims copies batches records parts outcome_store left witnessed salvaged
@@ -123,29 +134,9 @@ impl State {
                     unshown uncopied loss promised remains newest_images forgotten bytes saved_bytes
                     owing asking
             }
-            for (key, Found { outcome, trust }) in &home.salvaged {
-                // Its witness may have been lost since.
-                let trust = Trust::Logged { era: home.era, term }.min(*trust);
-                parts.add_outcome(id, &key.batch, Found { outcome: outcome.clone(), trust });
-            }
-            for (key, launch) in home.running_from(None) {
-                let printed = home.with_parts(&launch).printed();
-                let bytes = crate::common::sizes::PRINTED + printed.size_bytes();
-                if !printed.is_blank()
-                    && let Some(part) = parts.with_room(id, &key.batch, None, bytes)
-                {
-                    part.printed.push((key.id, printed));
-                }
-            }
         }
-        let confirmed = parts.committed.map(|state| {
-            let all = state.last_states(is_lost).into_iter();
-            BTreeMap::from_iter(all.map(|(_, launch, it)| ((launch, it.agent, it.progress()), it)))
-        });
-        for (home, launch, report) in self.last_states(is_lost) {
-            let key = (launch, report.agent, report.progress());
-            let is_confirmed = confirmed.as_ref().is_none_or(|it| it.get(&key) == Some(&report));
-            parts.add_report(home, key.0, report, is_confirmed);
+        for (home, launch, report) in self.last_states() {
+            parts.add_last_state(home, launch, report);
         }
         for (at, launch, agent, saved) in self.left_states().into_iter().filter(|it| is_lost(it.0))
         {
@@ -163,8 +154,8 @@ impl State {
     }
 
     /// A report on each agent whose last state may be nowhere else, with its home and its launch: those that
-    /// are active here, those whose ends have yet to be delivered, and those whose ends only a lost home has.
-    fn last_states(&self, is_lost: impl Fn(PlaceId) -> bool) -> Vec<(PlaceId, LaunchKey, Report)> {
+    /// are active here, and those whose ends have yet to be delivered.
+    pub(super) fn last_states(&self) -> Vec<(PlaceId, LaunchKey, Report)> {
         let mut all = Vec::new();
         for (_, resident) in self.residents.active() {
             let Terms { launch, home, .. } = &*resident.terms;
@@ -185,17 +176,19 @@ impl State {
                 all.push((home, launch.clone(), Report { agent: *agent, ..Report::clone(report) }));
             }
         }
-        for (id, home) in self.homes_held().filter(|(id, _)| is_lost(**id)) {
-            for (key, launch) in home.running_from(None) {
-                let launch = home.with_parts(&launch);
-                let main =
-                    launch.end_of_main().and_then(|it| self.report_on_end(AgentId::FIRST, it));
-                let reports = main.into_iter().chain(launch.failures());
-                let reports = reports.chain(launch.returned_children(*id));
-                all.extend(reports.map(|it| (*id, key.clone(), it)));
-            }
-        }
         all
+    }
+
+    /// A report on each agent of a running launch whose end only its home, `at`, has.
+    pub(super) fn ends_at_home(&self, at: PlaceId, key: &LaunchKey) -> Vec<Report> {
+        let homes = self.homes_held().filter(|(id, _)| **id == at);
+        let ends = |home: &Home| Some(self.ends_of(at, home.with_parts(&*home.read_launch(key)?)));
+        homes.filter_map(|(_, home)| ends(home)).flatten().collect()
+    }
+
+    pub(super) fn ends_of(&self, at: PlaceId, launch: LaunchRef<'_>) -> Vec<Report> {
+        let main = launch.end_of_main().and_then(|it| self.report_on_end(AgentId::FIRST, it));
+        main.into_iter().chain(launch.failures()).chain(launch.returned_children(at)).collect()
     }
 
     /// The messages and output that were waiting here, and what lost homes had been given by other replicas. Each

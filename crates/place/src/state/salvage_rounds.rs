@@ -1,6 +1,7 @@
-//! Salvage goes in *rounds*, because a replica's outcomes and parked agents may be far larger than its node's memory.
+//! Salvage goes in *rounds*, because a replica's outcomes, launches and parked agents may be far larger than its node's memory.
 
 use std::borrow::Cow;
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -9,21 +10,33 @@ use waypoint_machine::ProgramHash;
 use super::State;
 use crate::agent::launch::Terms;
 use crate::agent::report::{Outcome, Report};
-use crate::command::{Command, Found, Salvaged, Trust};
+use crate::command::{Command, Found, Printed, Salvaged, Trust};
 use crate::common::directory::{Directory, Standing};
+use crate::common::sizes;
 use crate::home::{Batch, Outcomes};
-use crate::ids::{Era, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
+use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
 
 /// One command carries outcomes up to about this size, and at least one.
 const PART_BYTES_MAX: usize = 1 << 20;
 const ROUND_BYTES_MAX: usize = 8 << 20;
 
 /// Where a round begins.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct SalvageCursor {
-    list: usize,
-    position: u64,
-    parked: ResidentId,
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SalvageCursor(Cursor);
+
+/// In the order in which they are read. A home is given by its position among those of the replica.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Cursor {
+    Outcome { list: usize, position: u64 },
+    Unjudged { home: usize, first: LaunchKey },
+    Running { home: usize, first: LaunchKey },
+    Parked(ResidentId),
+}
+
+impl Default for SalvageCursor {
+    fn default() -> Self {
+        SalvageCursor(Cursor::Outcome { list: 0, position: 0 })
+    }
 }
 
 /// Divides a round among commands, each for one home, one batch and one program.
@@ -32,7 +45,9 @@ pub(super) struct Parts<'a> {
     clock: Timestamp,
     has_program: &'a dyn Fn(ProgramHash) -> bool,
     /// See [`State::salvage_round`].
-    pub committed: Option<&'a State>,
+    committed: Option<&'a State>,
+    /// Its [`State::last_states`].
+    confirmed: OnceCell<BTreeMap<(LaunchKey, AgentId, u64), Report>>,
     /// With the size of the last part.
     all: BTreeMap<Address, (Vec<Salvaged>, usize)>,
     bytes: usize,
@@ -85,7 +100,7 @@ impl Parts<'_> {
         parts.last_mut()
     }
 
-    pub(super) fn add_outcome(&mut self, home: PlaceId, batch: &Name, mut found: Found) {
+    fn add_outcome(&mut self, home: PlaceId, batch: &Name, mut found: Found) {
         let mut program = found.outcome.program();
         if program.take_if(|program| !(self.has_program)(*program)).is_some() {
             Arc::make_mut(&mut found.outcome).drop_states();
@@ -95,13 +110,44 @@ impl Parts<'_> {
         }
     }
 
-    pub(super) fn add_report(
-        &mut self,
-        home: PlaceId,
-        launch: LaunchKey,
-        report: Report,
-        is_confirmed: bool,
-    ) {
+    pub(super) fn add_last_state(&mut self, home: PlaceId, launch: LaunchKey, report: Report) {
+        let is_confirmed = self.committed.is_none_or(|it| {
+            self.is_under_way_in(it, &launch, &report)
+                || it.ends_at_home(home, &launch).contains(&report)
+        });
+        self.add_report(home, launch, report, is_confirmed);
+    }
+
+    fn is_under_way_in(&self, committed: &State, launch: &LaunchKey, report: &Report) -> bool {
+        let all = self.confirmed.get_or_init(|| {
+            let all = committed.last_states().into_iter();
+            all.map(|(_, launch, it)| ((launch, it.agent, it.progress()), it)).collect()
+        });
+        all.get(&(launch.clone(), report.agent, report.progress())) == Some(report)
+    }
+
+    /// The output of a running launch at the lost home `at`, and the agents whose ends only that home has.
+    fn add_launch(&mut self, at: PlaceId, key: LaunchKey, printed: Printed, ends: Vec<Report>) {
+        let bytes = sizes::PRINTED + printed.size_bytes();
+        if !printed.is_blank()
+            && let Some(part) = self.with_room(at, &key.batch, None, bytes)
+        {
+            part.printed.push((key.id.clone(), printed));
+        }
+        let earlier = self.committed.map(|it| it.ends_at_home(at, &key)).unwrap_or_default();
+        let earlier = BTreeMap::from_iter(earlier.into_iter().map(|it| (it.agent, it)));
+        for report in ends {
+            let is_confirmed = earlier.get(&report.agent) == Some(&report)
+                || self.committed.is_none_or(|it| self.is_under_way_in(it, &key, &report));
+            self.add_report(at, key.clone(), report, is_confirmed);
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.bytes >= ROUND_BYTES_MAX
+    }
+
+    fn add_report(&mut self, home: PlaceId, launch: LaunchKey, report: Report, is_confirmed: bool) {
         let report = if is_confirmed { report } else { report.into_unconfirmed() };
         let bytes = report.size_bytes() + report.saved_bytes();
         if let Some(part) = self.with_room(home, &launch.batch, report.program(), bytes) {
@@ -123,10 +169,10 @@ impl State {
         from: SalvageCursor,
     ) -> (Vec<(PlaceId, Command)>, Option<SalvageCursor>) {
         let (era, clock) = (directory.era(), self.clock);
-        let mut parts =
-            Parts { era, clock, has_program, committed, all: BTreeMap::new(), bytes: 0 };
+        let (confirmed, all, bytes) = Default::default();
+        let mut parts = Parts { era, clock, has_program, committed, confirmed, all, bytes };
         let is_lost = |id| matches!(directory.standing(id), Standing::Lost { .. });
-        let next = self.fill_round(&mut parts, &is_lost, term, from);
+        let next = self.fill_round(&mut parts, &is_lost, term, from.0).map(SalvageCursor);
         let commands = parts.all.into_iter().flat_map(|((home, ..), (parts, _))| {
             parts.into_iter().map(move |part| (home, Command::SalvageOutcomes(Box::new(part))))
         });
@@ -138,21 +184,51 @@ impl State {
         parts: &mut Parts<'_>,
         is_lost: &impl Fn(PlaceId) -> bool,
         term: u64,
-        from: SalvageCursor,
-    ) -> Option<SalvageCursor> {
-        let lists = self.lists_of_outcomes().filter(|list| is_lost(list.home));
-        for (number, list) in lists.enumerate().skip(from.list) {
-            let first = if number == from.list { from.position } else { 0 };
-            for (outcome, position) in list.outcomes.with_states_from(first).zip(first..) {
-                if parts.bytes >= ROUND_BYTES_MAX {
-                    return Some(SalvageCursor { list: number, position, ..from });
+        from: Cursor,
+    ) -> Option<Cursor> {
+        if let Cursor::Outcome { list: first_list, position: first } = from {
+            let lists = self.lists_of_outcomes().filter(|list| is_lost(list.home));
+            for (number, list) in lists.enumerate().skip(first_list) {
+                let first = if number == first_list { first } else { 0 };
+                for (outcome, position) in list.outcomes.with_states_from(first).zip(first..) {
+                    if parts.is_full() {
+                        return Some(Cursor::Outcome { list: number, position });
+                    }
+                    parts.add_outcome(list.home, &list.name, list.found(outcome, position, term));
                 }
-                parts.add_outcome(list.home, &list.name, list.found(outcome, position, term));
             }
         }
-        for (parked, resident) in self.residents.parked.all.starting_at(Some(from.parked)) {
-            if parts.bytes >= ROUND_BYTES_MAX {
-                return Some(SalvageCursor { list: usize::MAX, position: 0, parked });
+        let homes = || self.homes_held().enumerate().filter(|(_, (id, _))| is_lost(**id));
+        let start = || LaunchKey { batch: Name::default(), id: Name::default() };
+        for (number, (&at, home)) in homes() {
+            let begin = from.clone().max(Cursor::Unjudged { home: number, first: start() });
+            let Cursor::Unjudged { home: current, first } = begin else { break };
+            for (key, found) in
+                home.salvaged.starting_at(Some(first)).take_while(|_| current == number)
+            {
+                if parts.is_full() {
+                    return Some(Cursor::Unjudged { home: number, first: key });
+                }
+                // Its witness may have been lost since.
+                let trust = Trust::Logged { era: home.era, term }.min(found.trust);
+                parts.add_outcome(at, &key.batch, Found { outcome: found.outcome.clone(), trust });
+            }
+        }
+        for (number, (&at, home)) in homes() {
+            let begin = from.clone().max(Cursor::Running { home: number, first: start() });
+            let Cursor::Running { home: current, first } = begin else { break };
+            for (key, launch) in home.running_from(Some(first)).take_while(|_| current == number) {
+                if parts.is_full() {
+                    return Some(Cursor::Running { home: number, first: key });
+                }
+                let launch = home.with_parts(&launch);
+                parts.add_launch(at, key, launch.printed(), self.ends_of(at, launch));
+            }
+        }
+        let first = if let Cursor::Parked(first) = from { Some(first) } else { None };
+        for (parked, resident) in self.residents.parked.all.starting_at(first) {
+            if parts.is_full() {
+                return Some(Cursor::Parked(parked));
             }
             if let Some(report) = self.report_as_lost(&resident) {
                 let is_confirmed =
@@ -161,7 +237,7 @@ impl State {
                 parts.add_report(*home, launch.clone(), report, is_confirmed);
             }
         }
-        self.salvage_work_under_way(parts, is_lost, term);
+        self.salvage_work_under_way(parts, is_lost);
         None
     }
 

@@ -73,6 +73,11 @@ pub enum Kind {
     /// By name.
     CancelledBatch = 89,
     KilledBatch = 90,
+    /// By launch.
+    SalvagedOutcome = 91,
+    Remains = 92,
+    /// By launch and agent.
+    NewestImage = 93,
 }
 
 /// `a shelf's prefix`, with the marks of its entries.

@@ -146,8 +146,14 @@ impl<K: ShelfKey, V: Shelved> Shelf<K, V> {
         self.active.get(key).or_else(|| self.stored()?.get(key))
     }
 
+    /// Like `get`, but a shelved value does not stay in memory.
+    pub fn read(&self, key: &K) -> Option<Cow<'_, V>> {
+        let active = self.active.get(key).map(Cow::Borrowed);
+        active.or_else(|| self.stored()?.read(key).map(Cow::Owned))
+    }
+
     pub fn contains(&self, key: &K) -> bool {
-        self.active.contains_key(key) || self.stored().is_some_and(|it| it.read(key).is_some())
+        self.read(key).is_some()
     }
 
     pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {

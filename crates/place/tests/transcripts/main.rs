@@ -45,6 +45,7 @@ mod launches;
 mod leftovers;
 mod library_waits;
 mod loads;
+mod loss_walks;
 mod memory;
 mod messages;
 mod older_cleanups;

@@ -2,13 +2,14 @@
 
 use waypoint_place::{Command, Phase, PlaceId, State};
 
-use crate::launches::{launch, lose_with, outcomes, salvage, saved_text};
+use crate::launches::{launch, lose_but_for_one_replica, lose_with, outcomes, salvage, saved_text};
 use crate::world::{A, World};
 
 impl World {
     fn rounds_of(&self, replica: &State, term: u64) -> Vec<Vec<(PlaceId, Command)>> {
         let round = |from| replica.salvage_round(None, self.directory(), term, &|_| true, from);
-        let rounds = std::iter::successors(Some(round(Default::default())), |it| it.1.map(round));
+        let rounds =
+            std::iter::successors(Some(round(Default::default())), |it| it.1.clone().map(round));
         rounds.map(|(commands, _)| commands).collect()
     }
 
@@ -75,4 +76,23 @@ fn only_a_state_from_a_record_that_may_not_have_been_committed_is_unconfirmed() 
     let marked = outcomes.iter().filter(|it| it.reports().any(|report| report.is_unconfirmed()));
     assert_eq!((outcomes.len(), Vec::from_iter(marked.map(|it| &*it.id))), (4, vec!["b", "c"]));
     assert_eq!(saved_text(&mut world, A, "b", None), "17");
+}
+
+#[test]
+fn the_output_of_running_launches_is_salvaged_a_little_at_a_time() {
+    let mut world = World::new();
+    for number in 0..40 {
+        launch(
+            &mut world,
+            A,
+            &number.to_string(),
+            "def main(_): print('x' * 500_000); sleep(9999)",
+        );
+        world.pass(1.0);
+    }
+    let replica = world.state(A).clone();
+    lose_but_for_one_replica(&mut world, A);
+    for round in world.rounds_of(&replica, 1) {
+        assert!(round.iter().map(|(_, command)| command.size_bytes()).sum::<usize>() < 10 << 20);
+    }
 }

@@ -22,9 +22,9 @@ impl Convert for v10::home::Home {
             claims: self.claims.convert(),
             copies: self.copies.convert(),
             loss: self.loss.convert(),
-            salvaged: self.salvaged.convert(),
-            remains: self.remains.convert(),
-            newest_images: self.newest_images,
+            salvaged: self.salvaged.convert().into_iter().collect(),
+            remains: self.remains.convert().into_iter().collect(),
+            newest_images: self.newest_images.into_iter().collect(),
             forgotten: self.forgotten,
             era: self.era,
             ..Home::default()
