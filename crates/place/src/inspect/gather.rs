@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
-use waypoint_machine::{Program, ProgramHash, SavedState};
+use waypoint_machine::{ProgramHash, SavedState};
 
 use super::PendingDump;
 use super::walk::Stop;
@@ -36,7 +35,7 @@ pub enum PendingView {
 #[derive(Clone, Copy)]
 pub struct Inspector<'a> {
     pub state: &'a State,
-    pub programs: &'a HashMap<ProgramHash, Arc<Program>>,
+    pub programs: &'a crate::host::programs::Programs,
     pub now: Timestamp,
     /// For how long this leader has been offering an item of the outbox, if it has no verdict.
     pub offered_for: &'a dyn Fn(PlaceId, Sequence) -> Option<Duration>,
@@ -259,7 +258,8 @@ impl<'a> Inspector<'a> {
 
     fn sources(self, program: ProgramHash) -> View {
         let mut bytes = 0;
-        let files = self.programs.get(&program).into_iter().flat_map(|program| program.sources());
+        let program = self.programs.get(&program).map(|it| it.linked());
+        let files = program.iter().flat_map(|program| program.sources());
         let fitting = files.take_while(|(_, text)| {
             bytes += text.len();
             bytes <= SOURCES_BYTES_MAX

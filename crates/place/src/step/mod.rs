@@ -29,7 +29,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use waypoint_machine::{Program, TableOperation};
+use waypoint_machine::TableOperation;
 
 pub use self::block::Cue;
 use self::cancel::ends_unrun;
@@ -62,7 +62,7 @@ pub struct AgentStep {
     pub(crate) place: PlaceId,
     pub(crate) id: ResidentId,
     pub(crate) resident: Resident,
-    pub(crate) program: Arc<Program>,
+    pub(crate) program: crate::host::programs::StepProgram,
     pub(crate) directory: Arc<Directory>,
     pub(crate) tables: Tables,
     pub(crate) bindings: crate::outside::Bindings,

@@ -417,7 +417,7 @@ impl Leader {
                 let agent = reply_to.filter(|it| it.place == state.id);
                 let agent = agent.and_then(|it| state.residents.get(it.resident));
                 let program = agent.and_then(|it| context.programs.get(&it.terms.program));
-                Script::of_statement(call.key, statement, program.map(|it| &**it))
+                Script::of_statement(call.key, statement, program.map(|it| it.linked()).as_deref())
             }
             OutsideRequest::Transaction(isolation) => {
                 let id = reply_to
