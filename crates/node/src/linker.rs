@@ -6,7 +6,7 @@ use waypoint_machine::{Module, ModuleError, Program};
 
 /// The result depends only on the modules, so a host that runs many nodes may share it among them.
 #[derive(Clone, Copy, Debug)]
-pub struct Linker(pub fn(&[Module]) -> Result<Arc<Program>, ModuleError>);
+pub struct Linker(pub waypoint_place::Link);
 
 impl Linker {
     pub fn link(self, modules: &[Module]) -> Result<Arc<Program>, ModuleError> {

@@ -130,7 +130,7 @@ fn main() {
         uptimes: None,
         directory: &Arc::new(Directory::new((0..PLACES).map(listing).collect(), PLACES)),
         map_freshness: MapFreshness::default(),
-        programs: &[(program.hash(), program.clone())].into_iter().collect(),
+        programs: &[(program.hash(), Arc::new(program.clone().into()))].into_iter().collect(),
         hints: &Hints::default(),
         needs_witnesses: true,
         has_other_nodes: true,

@@ -158,6 +158,7 @@ pub use host::concluded::Concluded;
 pub use host::consent::Consent;
 pub use host::exchange::{Exchange, Task};
 pub use host::long::{Step, Stepped, Urgency};
+pub use host::programs::{Link, ProgramCache, Programs, StoredProgram};
 pub use host::{
     Context, Counters, FreeDisk, Headroom, Hosts, LongQueue, MapFreshness, Output, Proposal, Room,
     Uptime, Uptimes,

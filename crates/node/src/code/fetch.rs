@@ -294,7 +294,7 @@ impl Code {
         hash: ProgramHash,
     ) {
         if self.touch(now, hash) {
-            peers.send(from, Item::Manifest(self.programs[&hash].manifest().clone()));
+            peers.send(from, Item::Manifest(self.programs[&hash].manifest.clone()));
         }
     }
 

@@ -1,5 +1,5 @@
-//! The node's store of code, which all its replicas share. It holds manifests and modules by hash, and
-//! links each program once.
+//! The node's store of code, which all its replicas share. It holds manifests and modules by hash. A
+//! program stays linked only while it is in use, unless it is so large that a step could not wait for it.
 //!
 //! A program is written to disk when it enters the store, and the disk completes writes in order. A log
 //! entry that refers to a program is therefore never durable before the program is. For the same
@@ -11,10 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::HashMap;
 use waypoint_machine::{Manifest, Module, ModuleHash, Program, ProgramHash};
 use waypoint_map::NodeId;
-use waypoint_place::Moment;
+use waypoint_place::{Moment, ProgramCache, Programs, StoredProgram};
 
 use self::fetch::Fetches;
 pub use self::fetch::Parked;
@@ -29,17 +28,28 @@ use crate::writer::Writer;
 
 /// How many times the store looks for unused programs in each period of `Settings::code_kept_for`.
 const SWEEPS_PER_GRACE: u32 = 4;
+/// A program that takes more than this, or than this part of the memory, always stays linked.
+const CACHED_BYTES_MAX: u64 = 32 << 20;
+const CACHED_FRACTION_MAX: u64 = 32;
+/// The cache has what the rest of the code leaves of the first part of the memory, and at least the second.
+const CODE_FRACTION: u64 = 4;
+const CACHE_FRACTION_MIN: u64 = 16;
+/// Programs that nothing uses stay linked within this part.
+const IDLE_FRACTION: u64 = 32;
+/// What a program that is not linked takes for each of its modules.
+const BYTES_PER_MODULE: u64 = (size_of::<Module>() + size_of::<ModuleHash>()) as u64;
 
 pub struct Code {
     pub settings: Arc<Settings>,
     /// Never iterated, for its order differs from run to run.
-    programs: Arc<HashMap<ProgramHash, Arc<Program>>>,
+    programs: Arc<Programs>,
+    cache: Arc<ProgramCache>,
     /// When each program in `programs` was last used.
     used_at: BTreeMap<ProgramHash, Moment>,
     modules: BTreeMap<ModuleHash, Module>,
-    /// The size of each program in `programs`, and their sum. Programs share no memory.
+    /// What each program in `programs` takes beside its modules and the cache, and their sum.
     sizes: BTreeMap<ProgramHash, u64>,
-    linked_bytes: u64,
+    program_bytes: u64,
     module_bytes: u64,
     fetches: Fetches,
     swept_at: Moment,
@@ -54,15 +64,16 @@ impl Code {
         now: Moment,
         writer: &mut Writer,
     ) -> Code {
-        let (programs, used_at, modules, fetches, sizes, linked_bytes, module_bytes) =
+        let (programs, used_at, modules, fetches, sizes, program_bytes, module_bytes) =
             Default::default();
         let mut code = Code {
+            cache: ProgramCache::new(settings.linker.0),
             settings,
             programs,
             used_at,
             modules,
             sizes,
-            linked_bytes,
+            program_bytes,
             module_bytes,
             fetches,
             swept_at: now,
@@ -101,7 +112,7 @@ impl Code {
         Some(())
     }
 
-    pub fn programs(&self) -> &Arc<HashMap<ProgramHash, Arc<Program>>> {
+    pub fn programs(&self) -> &Arc<Programs> {
         &self.programs
     }
 
@@ -151,7 +162,7 @@ impl Code {
     ) {
         let hash = manifest.hash();
         if self.touch(now, hash) {
-            let has_main = self.programs[&hash].has_main();
+            let has_main = self.programs[&hash].has_main;
             return outputs.respond(id, Response::ProgramStored { program: hash, has_main });
         }
         match self.gather(&manifest, given) {
@@ -172,7 +183,7 @@ impl Code {
         nodes: impl Iterator<Item = NodeId>,
     ) -> Response {
         if self.touch(now, hash) {
-            let has_main = self.programs[&hash].has_main();
+            let has_main = self.programs[&hash].has_main;
             return Response::ProgramStored { program: hash, has_main };
         }
         self.seek(now, peers, hash, nodes);
@@ -188,7 +199,7 @@ impl Code {
         sources: impl Iterator<Item = NodeId>,
     ) -> Response {
         if self.touch(now, hash)
-            && let Some(modules) = self.modules_of(self.programs[&hash].manifest())
+            && let Some(modules) = self.modules_of(&self.programs[&hash].manifest)
         {
             return Response::Program(
                 modules.iter().map(|module| module.bytes().clone()).collect(),
@@ -238,25 +249,59 @@ impl Code {
         self.insert(program);
     }
 
+    /// The store must have its modules.
     fn insert(&mut self, program: Arc<Program>) {
-        let bytes = program.size_bytes() as u64;
-        self.sizes.insert(program.hash(), bytes);
-        self.linked_bytes += bytes;
-        Arc::make_mut(&mut self.programs).insert(program.hash(), program);
+        let (hash, linked_bytes) = (program.hash(), program.size_bytes() as u64);
+        let bytes = self.lasting_bytes(&program, linked_bytes);
+        self.sizes.insert(hash, bytes);
+        self.program_bytes += bytes;
+        self.limit_cache();
+        let modules = self.modules_of(program.manifest()).filter(|_| self.caches(linked_bytes));
+        let stored = match modules {
+            Some(modules) => self.cache.add(program, linked_bytes, modules),
+            None => StoredProgram::from(program),
+        };
+        Arc::make_mut(&mut self.programs).insert(hash, Arc::new(stored));
     }
 
-    pub fn linked_bytes(&self) -> u64 {
-        self.linked_bytes
+    fn part_of_memory(&self, fraction: u64) -> u64 {
+        self.settings.memory_bytes.unwrap_or(u64::MAX) / fraction
+    }
+
+    fn caches(&self, linked_bytes: u64) -> bool {
+        linked_bytes <= CACHED_BYTES_MAX.min(self.part_of_memory(CACHED_FRACTION_MAX))
+    }
+
+    fn limit_cache(&self) {
+        let left_bytes = self.part_of_memory(CODE_FRACTION).saturating_sub(self.held_bytes());
+        self.cache.set_bytes_max(left_bytes.max(self.part_of_memory(CACHE_FRACTION_MIN)));
+    }
+
+    fn lasting_bytes(&self, program: &Program, linked_bytes: u64) -> u64 {
+        let listed_bytes = BYTES_PER_MODULE * program.manifest().modules.len() as u64;
+        if self.caches(linked_bytes) { listed_bytes } else { linked_bytes }
+    }
+
+    /// What a new program would add to [`Code::held_bytes`], and to the disk.
+    pub fn new_bytes(&self, program: &Program, modules: &[Module]) -> (u64, u64) {
+        let new = modules.iter().filter(|module| !self.modules.contains_key(&module.hash()));
+        let stored_bytes = new.map(|module| module.bytes().len() as u64).sum();
+        let linked_bytes = program.size_bytes() as u64;
+        let of_modules = if self.caches(linked_bytes) { stored_bytes } else { 0 };
+        (self.lasting_bytes(program, linked_bytes) + of_modules, stored_bytes)
+    }
+
+    /// The memory that only the end of its programs' launches can free.
+    pub fn held_bytes(&self) -> u64 {
+        self.program_bytes + self.module_bytes
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.held_bytes() + self.cache.bytes()
     }
 
     pub fn module_bytes(&self) -> u64 {
         self.module_bytes
-    }
-
-    /// How much of these modules the store lacks.
-    pub fn new_module_bytes(&self, modules: &[Module]) -> u64 {
-        let new = modules.iter().filter(|module| !self.modules.contains_key(&module.hash()));
-        new.map(|module| module.bytes().len() as u64).sum()
     }
 
     pub fn next_sweep(&self) -> Option<Moment> {
@@ -278,10 +323,10 @@ impl Code {
             }
             let is_kept = now.since(*used_at) <= self.settings.code_kept_for;
             if is_kept {
-                needed.extend(&self.programs[hash].manifest().modules);
+                needed.extend(&self.programs[hash].manifest.modules);
             } else {
                 Arc::make_mut(&mut self.programs).remove(hash);
-                self.linked_bytes -= self.sizes.remove(hash).unwrap_or(0);
+                self.program_bytes -= self.sizes.remove(hash).unwrap_or(0);
                 writer.write(Write::DropBlob { key: BlobKey::Manifest(*hash) });
             }
             is_kept
@@ -290,5 +335,7 @@ impl Code {
             self.module_bytes -= module.bytes().len() as u64;
             writer.write(Write::DropBlob { key: BlobKey::Module(hash) });
         }
+        self.limit_cache();
+        self.cache.unlink_idle(self.part_of_memory(IDLE_FRACTION));
     }
 }

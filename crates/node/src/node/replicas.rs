@@ -139,7 +139,7 @@ impl Node {
             moving_bytes: (self.scheduler.load().moving_bytes + self.writer.unsynced_bytes())
                 as u64,
             mail_bytes: self.scheduler.load().mail_bytes as u64,
-            code_bytes: self.code.linked_bytes() + self.code.module_bytes(),
+            code_bytes: self.code.memory_bytes(),
             module_bytes: self.code.module_bytes(),
         }
     }
@@ -154,8 +154,8 @@ impl Node {
         else {
             return true;
         };
-        let new = (program.size_bytes() as u64, self.code.new_module_bytes(&linked.modules));
-        self.account().has_room_for_code(self.settings.memory_bytes, self.code.linked_bytes(), new)
+        let new = self.code.new_bytes(program, &linked.modules);
+        self.account().has_room_for_code(self.settings.memory_bytes, self.code.held_bytes(), new)
     }
 
     /// What the disk will have once the writes that are under way are done.

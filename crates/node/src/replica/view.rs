@@ -3,8 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
-use waypoint_machine::{Program, ProgramHash};
+use waypoint_machine::ProgramHash;
 use waypoint_map::{Incarnation, METADATA_GROUP, NodeId};
 use waypoint_place::{
     Backstop, Context, Headroom, Hints, Hosts, MapFreshness, Moment, PlaceId, Timestamp, Uptimes,
@@ -40,7 +39,7 @@ pub struct View {
     pub topology: Arc<Topology>,
     pub map_freshness: MapFreshness,
     pub backstop: &'static dyn Backstop,
-    pub programs: Arc<HashMap<ProgramHash, Arc<Program>>>,
+    pub programs: Arc<waypoint_place::Programs>,
     /// The programs that are being fetched, and have needed no retry so far.
     pub programs_coming: Vec<ProgramHash>,
     pub hints: Hints,

@@ -5,6 +5,7 @@ pub mod concluded;
 pub mod consent;
 pub mod exchange;
 pub mod long;
+pub mod programs;
 
 mod uptimes;
 
@@ -14,9 +15,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use waypoint_machine::{Program, ProgramHash};
+use waypoint_machine::ProgramHash;
 
 use crate::agent::hints::{Hint, Hints};
 use crate::command::{Reply, Ticket};
@@ -43,7 +43,7 @@ pub struct Context<'a> {
     pub has_other_nodes: bool,
     /// Must contain every program that the place's state refers to, and the programs of every message
     /// and command that is passed in.
-    pub programs: &'a HashMap<ProgramHash, Arc<Program>>,
+    pub programs: &'a programs::Programs,
     pub hints: &'a Hints,
     /// The node's load that counts against every owner. Homes start launches more slowly from 50, and at a trickle
     /// from 100.

@@ -9,6 +9,7 @@ use waypoint_machine::{Budget, Extent, Machine, Program};
 
 use crate::command::view::{AgentDump, View};
 use crate::common::backstop::unmetered_time;
+use crate::host::programs::StoredProgram;
 use crate::ids::LaunchKey;
 
 const DUMPS_MAX: usize = 8;
@@ -50,12 +51,12 @@ impl PendingDump {
     pub fn add_image(
         &mut self,
         index: usize,
-        program: Option<&Arc<Program>>,
+        program: Option<&Arc<StoredProgram>>,
         image: &Bytes,
         depth: usize,
     ) {
         let has_room = self.agents_to_dump.len() < DUMPS_MAX && self.bytes() < IMAGES_BYTES_MAX;
-        if let Some(program) = program.filter(|_| has_room).cloned() {
+        if let Some(program) = program.filter(|_| has_room).map(|it| it.linked()) {
             self.agents_to_dump.push(AgentToDump { index, program, image: image.clone(), depth });
         }
     }

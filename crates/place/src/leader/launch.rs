@@ -123,7 +123,7 @@ impl Leader {
             return Err(Rejection::LauncherClosed);
         }
         let claim = state.home_for(at, &key.batch)?.claims.get(&key);
-        let program = context.programs.get(&launch.terms.program).ok_or(Rejection::Busy)?;
+        let program = &context.programs.get(&launch.terms.program).ok_or(Rejection::Busy)?.linked();
         launch.fingerprint = launch.fingerprint.with_source_of(program, state.version);
         let difference = claim.and_then(|claim| match claim.home == launch.terms.home {
             true => claim.fingerprint.difference_of(launch.fingerprint, program),

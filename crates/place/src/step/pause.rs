@@ -96,6 +96,7 @@ impl Run<'_> {
         if self.tier != Tier::Long && (bytes > PAUSED_BYTES_MAX || self.machine.fuel_left() == 0) {
             return Dropped::Unfinished;
         }
+        let bytes = bytes + self.step.program.uncounted_bytes();
         let Run { mut machine, effects, transaction, meters, .. } = self;
         machine.leave_thread();
         let buffer = transaction.suspend();

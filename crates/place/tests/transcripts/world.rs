@@ -106,7 +106,7 @@ struct Surroundings {
     old_directory: Option<Arc<Directory>>,
     /// With none, every directory is confirmed at every moment.
     map_freshness: Option<MapFreshness>,
-    programs: HashMap<ProgramHash, Arc<Program>>,
+    programs: waypoint_place::Programs,
 }
 
 impl Surroundings {
@@ -299,7 +299,7 @@ impl World {
         }
         let program = Program::link(&modules).unwrap();
         let hash = program.manifest().hash();
-        self.around.programs.insert(hash, program.into());
+        self.around.programs.insert(hash, Arc::new(Arc::new(program).into()));
         let terms = Arc::new(Terms {
             launch: the_launch(),
             home: HOME,
@@ -464,7 +464,7 @@ impl World {
     }
 
     pub fn program(&self, hash: ProgramHash) -> Arc<Program> {
-        self.around.programs[&hash].clone()
+        self.around.programs[&hash].linked()
     }
 
     pub fn directory(&self) -> &Directory {

@@ -117,6 +117,30 @@ fn a_node_refuses_a_program_that_does_not_fit_beside_the_others_until_those_are_
     });
 }
 
+#[test]
+fn a_node_takes_more_versions_of_a_small_program_than_it_can_have_linked() {
+    let first = release(source!("castaways"), 0);
+    let program_bytes =
+        waypoint_machine::Program::link(&first.modules).unwrap().size_bytes() as u64;
+    let scenario = || {
+        let mut scenario = freeing_code_soon(3);
+        scenario.settings.code_kept_for = 600 * SECOND;
+        scenario.settings.memory_bytes = Some(33 * program_bytes);
+        scenario
+    };
+    run(scenario, async |sim| {
+        for version in 0..20 {
+            let code = release(source!("castaways"), version);
+            let modules = code.modules.iter().map(|module| module.bytes().clone()).collect();
+            let request = Request::PutProgram { manifest: code.manifest.clone(), modules };
+            let response = sim.ask(N0, request, SECOND).await;
+            let is_taken = matches!(response, Some(waypoint_node::Response::ProgramStored { .. }));
+            require!(is_taken, "version {version} was refused");
+        }
+        Ok(())
+    });
+}
+
 /// To fetch them one at a time would take longer than any of them is kept unused.
 #[test]
 fn an_emptied_replica_fetches_each_of_many_programs_once_over_a_long_link() {

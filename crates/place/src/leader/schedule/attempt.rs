@@ -5,6 +5,7 @@ use super::gate::Finished;
 use crate::agent::cancellation::Cancellation;
 use crate::agent::resident::Resident;
 use crate::host::long::{Done, Step, Stepped, Work};
+use crate::host::programs::StepProgram;
 use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, ResidentId};
 use crate::leader::Leader;
@@ -136,7 +137,9 @@ impl Leader {
         AgentStep {
             place: state.id,
             id,
-            program: program.expect("a replica has the code that its state names").clone(),
+            program: StepProgram::new(
+                program.expect("a replica has the code that its state names"),
+            ),
             directory: context.directory.clone(),
             tables: self.draft.tables().clone(),
             bindings: state.outside.bindings.clone(),
