@@ -47,10 +47,17 @@ impl Home {
         self.left.get(&(number, (key.id.clone(), agent))).cloned()
     }
 
-    pub fn left_states(&self) -> impl Iterator<Item = (LaunchKey, AgentId, SavedState)> {
-        self.batches.iter().flat_map(|(name, batch)| {
+    /// From this agent of this launch on.
+    pub fn left_states(
+        &self,
+        (first, agent): (LaunchKey, AgentId),
+    ) -> impl Iterator<Item = (LaunchKey, AgentId, SavedState)> {
+        let batches = self.batches.starting_at(Some(first.batch.clone()));
+        batches.filter(|(_, batch)| batch.left > 0).flat_map(move |(name, batch)| {
+            let from =
+                if name == first.batch { (first.id.clone(), agent) } else { Default::default() };
             let key = move |id| LaunchKey { batch: name.clone(), id };
-            let all = self.left.group(batch.outcomes.number, Default::default());
+            let all = self.left.group(batch.outcomes.number, from);
             all.map(move |((id, agent), saved)| (key(id), agent, saved.into_owned()))
         })
     }
