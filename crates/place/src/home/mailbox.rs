@@ -302,7 +302,7 @@ impl LaunchMut<'_> {
             }
             interruption
         } else {
-            self.note_progress(agent);
+            self.note_progress(agent, effects.version);
             let is_call = matches!(awaited, Awaited::Reply { server, .. } if server != PLAN_READER);
             self.interruption_of(agent, is_call)
         };
@@ -369,15 +369,11 @@ impl LaunchMut<'_> {
     }
 
     /// Notes that the agent has taken a step since its latest wait, and so has what it waited for.
-    fn note_progress(&mut self, agent: AgentId) {
+    fn note_progress(&mut self, agent: AgentId, version: u8) {
         if let Some(other) = self.members().get(agent).and_then(|member| member.joins) {
             self.members_mut().update(agent, |member| member.joins = None);
-            self.note_joined(other);
+            self.note_joined(other, version);
         }
-    }
-
-    pub(super) fn note_joined(&mut self, agent: AgentId) {
-        self.members_mut().update(agent, |member| member.is_joined = true);
     }
 
     /// Adds something that was meant for `agent`, or that it has returned, to the leftovers. They stay within
@@ -649,7 +645,7 @@ impl LaunchMut<'_> {
         };
         // An agent that was stopped may have taken no step since it joined.
         if !matches!(end, End::Failed(report) if !report.failure.is_exception) {
-            self.note_progress(agent);
+            self.note_progress(agent, effects.version);
         }
         let member = self.members().get(agent).filter(|member| member.end.is_none())?;
         let ended = Member {

@@ -10,6 +10,7 @@ pub mod credits;
 mod held_index;
 mod holds;
 pub mod inbound;
+mod joined;
 pub mod launch;
 pub mod loss_check;
 pub mod mailbox;

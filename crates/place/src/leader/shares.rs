@@ -84,7 +84,15 @@ impl Shares {
     }
 }
 
-fn fill(state: &State, context: Context<'_>, addition: Addition, held_bytes: u64) -> Fill {
+/// What a launch has at the place.
+#[derive(Clone, Copy)]
+struct Held {
+    bytes: u64,
+    /// What it has beside that, and never in memory at once (`home/joined.rs`).
+    stored_bytes: u64,
+}
+
+fn fill(state: &State, context: Context<'_>, addition: Addition, held: Held) -> Fill {
     let fills = room::bounds(state, context).map(|bound| {
         // Births are new work, and leave as much free as launches do.
         let reserved =
@@ -93,6 +101,7 @@ fn fill(state: &State, context: Context<'_>, addition: Addition, held_bytes: u64
             (bound.free_bytes.max(0) as u64).saturating_sub(bound.whole_bytes / 32 * reserved);
         let shared_bytes = bound.whole_bytes.min(free_bytes * SHARED_PER_FREE_BYTE);
         let share_bytes = (shared_bytes / 32 * addition as u64).max(context.room.share_bytes);
+        let held_bytes = held.bytes + if bound.lack == Lack::Disk { held.stored_bytes } else { 0 };
         match bound.lack {
             _ if held_bytes <= share_bytes => Fill::WithinShare,
             _ if held_bytes <= bound.whole_bytes / 32 * LAUNCH_THIRTY_SECONDS_MAX => {
@@ -106,14 +115,16 @@ fn fill(state: &State, context: Context<'_>, addition: Addition, held_bytes: u64
 }
 
 /// What the launch's children hold here, and its record apart from the mail.
-fn agent_bytes(state: &State, launch: &LaunchKey, record: Option<&Launch>) -> u64 {
-    let of_record = record.map_or(0, |it| it.size_bytes() - it.mail_bytes);
-    state.residents.children_bytes(launch) + of_record as u64
+fn of_agents(state: &State, launch: &LaunchKey, record: Option<&Launch>) -> Held {
+    let stored_bytes = record.map_or(0, Launch::joined_bytes);
+    let of_record = record.map_or(0, |it| it.size_bytes() - it.mail_bytes) as u64;
+    let bytes = state.residents.children_bytes(launch) + of_record.saturating_sub(stored_bytes);
+    Held { bytes, stored_bytes }
 }
 
-fn held_bytes(state: &State, terms: &Terms) -> u64 {
+fn held(state: &State, terms: &Terms) -> Held {
     let record = state.homes.get(&terms.home).and_then(|home| home.launch(&terms.launch));
-    agent_bytes(state, &terms.launch, record)
+    of_agents(state, &terms.launch, record)
 }
 
 pub fn fills(state: &State, context: Context<'_>, key: &LaunchKey, record: &Launch) -> Fills {
@@ -123,9 +134,10 @@ pub fn fills(state: &State, context: Context<'_>, key: &LaunchKey, record: &Laun
         Ok(()) => Fill::WithinShare,
         Err(_) => Fill::OverShare,
     };
+    let mail = Held { bytes: record.mail_bytes as u64, stored_bytes: 0 };
     Fills {
-        agents: fill(state, context, Addition::Births, agent_bytes(state, key, Some(record))),
-        mail: fill(state, context, Addition::Mail, record.mail_bytes as u64).max(of_owner),
+        agents: fill(state, context, Addition::Births, of_agents(state, key, Some(record))),
+        mail: fill(state, context, Addition::Mail, mail).max(of_owner),
     }
 }
 
@@ -139,8 +151,9 @@ impl Leader {
         addition: Addition,
         pending_bytes: u64,
     ) -> bool {
-        let bytes = held_bytes(self.draft.state(), terms) + pending_bytes;
-        match fill(self.draft.state(), context, addition, bytes) {
+        let held = held(self.draft.state(), terms);
+        let bytes = held.bytes + pending_bytes;
+        match fill(self.draft.state(), context, addition, Held { bytes, ..held }) {
             Fill::WithinShare => true,
             Fill::OverShare => id.and_then(|id| self.shares.passes.get(&id)) >= Some(&bytes),
             Fill::TooMuchForDisk | Fill::TooMuchForMemory => false,
@@ -159,7 +172,7 @@ impl Leader {
         let waiting: Vec<_> = waiting.collect();
         let whole_bytes = room::bounds(state, context).map(|it| it.whole_bytes).min().unwrap_or(0);
         for (id, terms) in &waiting[waiting.len() / 2..] {
-            let bytes_max = held_bytes(state, terms) + whole_bytes / 32 * PASS_THIRTY_SECONDS;
+            let bytes_max = held(state, terms).bytes + whole_bytes / 32 * PASS_THIRTY_SECONDS;
             self.shares.passes.insert(*id, bytes_max);
         }
     }
@@ -290,16 +303,16 @@ impl Leader {
         obstacle: &Obstacle,
     ) -> Option<Need> {
         let state = self.draft.state();
-        let bytes = held_bytes(state, &resident.terms);
+        let held = held(state, &resident.terms);
         match obstacle {
-            Obstacle::Share(addition, _) => match fill(state, context, *addition, bytes) {
+            Obstacle::Share(addition, _) => match fill(state, context, *addition, held) {
                 Fill::OverShare => Some(Need::Pass),
                 Fill::TooMuchForMemory => Some(Need::TooMuch),
                 Fill::WithinShare | Fill::TooMuchForDisk => None,
             },
             Obstacle::Growth(growth) => {
                 let own_bytes = if resident.is_child() { 0 } else { resident.size_bytes() as u64 };
-                if room::can_never_fit(context, bytes + own_bytes + growth.bytes) {
+                if room::can_never_fit(context, held.bytes + own_bytes + growth.bytes) {
                     return Some(Need::TooMuch);
                 }
                 (self.shares.has_shortage_lasted(context.now)

@@ -12,6 +12,8 @@ use std::sync::Arc;
 use super::options::StateOption;
 use super::{Event, State};
 use crate::agent::resident::{Wait, Wakeup};
+use crate::common::version::VERSION_16;
+use crate::home::LaunchMut;
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId};
 
 /// A launch whose outcome takes no more than this from the store gets it at once.
@@ -125,9 +127,27 @@ impl State {
         let was_listed = self.change_endings(|all| all.remove(&(home, key.clone()))).is_some();
         // The home may have been lost since, and the record be a rebuilt one.
         let record = self.homes.get(&home).and_then(|it| it.launch(key));
-        if was_listed && record.is_some_and(|it| it.has_ended() && !it.is_rebuilt()) {
-            self.file_outcome(home, key, events);
+        let Some(record) = record.filter(|it| was_listed && it.has_ended() && !it.is_rebuilt())
+        else {
+            return;
+        };
+        if record.has_values_to_set_aside() {
+            return self.set_values_aside(home, key, events);
+        }
+        let may_leave_orphans = self.version >= VERSION_16 && record.has_lost_letters;
+        self.file_outcome(home, key, events);
+        if !may_leave_orphans {
             self.cancellations.withdraw(key);
         }
+    }
+
+    /// Does a part of that, and lists the launch again. See `home/joined.rs`.
+    fn set_values_aside(&mut self, at: PlaceId, key: &LaunchKey, events: &mut Vec<Event>) {
+        let home = self.home_mut(at);
+        let act =
+            |launch: &mut LaunchMut<'_>| (launch.set_values_aside(at), launch.gathered_bytes());
+        let Some((values, bytes)) = home.update_record(key, act) else { return };
+        values.into_iter().for_each(|(agent, saved)| home.keep_left(key, agent, saved));
+        self.list_ending(at, key.clone(), bytes, events);
     }
 }

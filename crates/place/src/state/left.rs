@@ -114,16 +114,13 @@ impl State {
         }
     }
 
-    /// Every state that a home may expect to find here, with the place that the home would ask for it. A letter
-    /// that has no verdict here may have been refused already, so its bulk counts too.
-    pub(super) fn left_states(&self) -> Vec<(PlaceId, LaunchKey, AgentId, SavedState)> {
+    /// The states that a home may expect to find here, although they are still in letters. A letter that has no verdict
+    /// here may have been refused already.
+    pub(super) fn states_in_letters(&self) -> Vec<(LaunchKey, AgentId, SavedState)> {
         let mut all = Vec::new();
-        for (at, home) in self.homes_held() {
-            all.extend(home.left_states().map(|(key, agent, it)| (*at, key, agent, it)));
-        }
         for (_, letter) in self.outbox.posts() {
             let bulk = letter.clone().take_bulk(RefusalReason::TooLarge).into_iter();
-            all.extend(bulk.map(|(agent, it)| (self.id, letter.launch.clone(), agent, it)));
+            all.extend(bulk.map(|(agent, it)| (letter.launch.clone(), agent, it)));
         }
         all
     }

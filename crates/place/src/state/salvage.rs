@@ -138,12 +138,10 @@ impl State {
         for (home, launch, report) in self.last_states() {
             parts.add_last_state(home, launch, report);
         }
-        for (at, launch, agent, saved) in self.left_states().into_iter().filter(|it| is_lost(it.0))
+        for (launch, agent, saved) in
+            self.states_in_letters().into_iter().filter(|_| is_lost(self.id))
         {
-            let (program, bytes) = (saved.needed_program(), saved.bytes.len());
-            if let Some(part) = parts.with_room(at, &launch.batch, program, bytes) {
-                part.left.push((launch.id, agent, saved));
-            }
+            parts.add_left(self.id, launch, agent, saved);
         }
         for (home, batch, salvaged) in self.leftovers(is_lost) {
             let (program, bytes) = (salvaged.leftovers.program(), salvaged.leftovers.size_bytes());

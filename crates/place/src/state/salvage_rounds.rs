@@ -5,7 +5,7 @@ use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use waypoint_machine::ProgramHash;
+use waypoint_machine::{ProgramHash, SavedState};
 
 use super::State;
 use crate::agent::launch::Terms;
@@ -13,7 +13,7 @@ use crate::agent::report::{Outcome, Report};
 use crate::command::{Command, Found, Printed, Salvaged, Trust};
 use crate::common::directory::{Directory, Standing};
 use crate::common::sizes;
-use crate::home::{Batch, Outcomes};
+use crate::home::{Batch, Home, Outcomes};
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
 
 /// One command carries outcomes up to about this size, and at least one.
@@ -28,9 +28,19 @@ pub struct SalvageCursor(Cursor);
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Cursor {
     Outcome { list: usize, position: u64 },
-    Unjudged { home: usize, first: LaunchKey },
-    Running { home: usize, first: LaunchKey },
+    InHome { kind: Kind, home: usize, first: Position },
     Parked(ResidentId),
+}
+
+type Position = (LaunchKey, AgentId);
+
+/// What a lost home has beside its lists of outcomes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Unjudged,
+    Running,
+    Joined,
+    Left,
 }
 
 impl Default for SalvageCursor {
@@ -143,6 +153,34 @@ impl Parts<'_> {
         }
     }
 
+    pub(super) fn add_left(
+        &mut self,
+        at: PlaceId,
+        key: LaunchKey,
+        agent: AgentId,
+        saved: SavedState,
+    ) {
+        let (program, bytes) = (saved.needed_program(), saved.bytes.len());
+        if let Some(part) = self.with_room(at, &key.batch, program, bytes) {
+            part.left.push((key.id, agent, saved));
+        }
+    }
+
+    /// Adds items until the round is full, and returns the position of the first that is left.
+    fn fill<T>(
+        &mut self,
+        items: impl Iterator<Item = (Position, T)>,
+        mut add: impl FnMut(&mut Self, Position, T),
+    ) -> Option<Position> {
+        for (position, item) in items {
+            if self.is_full() {
+                return Some(position);
+            }
+            add(self, position, item);
+        }
+        None
+    }
+
     fn is_full(&self) -> bool {
         self.bytes >= ROUND_BYTES_MAX
     }
@@ -198,31 +236,19 @@ impl State {
                 }
             }
         }
-        let homes = || self.homes_held().enumerate().filter(|(_, (id, _))| is_lost(**id));
-        let start = || LaunchKey { batch: Name::default(), id: Name::default() };
-        for (number, (&at, home)) in homes() {
-            let begin = from.clone().max(Cursor::Unjudged { home: number, first: start() });
-            let Cursor::Unjudged { home: current, first } = begin else { break };
-            for (key, found) in
-                home.salvaged.starting_at(Some(first)).take_while(|_| current == number)
+        let start = (LaunchKey { batch: Name::default(), id: Name::default() }, AgentId::FIRST);
+        for kind in [Kind::Unjudged, Kind::Running, Kind::Joined, Kind::Left] {
+            for (number, (&at, home)) in self.homes_held().enumerate().filter(|it| is_lost(*it.1.0))
             {
-                if parts.is_full() {
-                    return Some(Cursor::Unjudged { home: number, first: key });
+                let cursor = |first| Cursor::InHome { kind, home: number, first };
+                let first = match &from {
+                    Cursor::InHome { first, .. } if from == cursor(first.clone()) => first.clone(),
+                    _ if from < cursor(start.clone()) => start.clone(),
+                    _ => continue,
+                };
+                if let Some(next) = self.fill_from_home(parts, (at, home), term, kind, first) {
+                    return Some(cursor(next));
                 }
-                // Its witness may have been lost since.
-                let trust = Trust::Logged { era: home.era, term }.min(found.trust);
-                parts.add_outcome(at, &key.batch, Found { outcome: found.outcome.clone(), trust });
-            }
-        }
-        for (number, (&at, home)) in homes() {
-            let begin = from.clone().max(Cursor::Running { home: number, first: start() });
-            let Cursor::Running { home: current, first } = begin else { break };
-            for (key, launch) in home.running_from(Some(first)).take_while(|_| current == number) {
-                if parts.is_full() {
-                    return Some(Cursor::Running { home: number, first: key });
-                }
-                let launch = home.with_parts(&launch);
-                parts.add_launch(at, key, launch.printed(), self.ends_of(at, launch));
             }
         }
         let first = if let Cursor::Parked(first) = from { Some(first) } else { None };
@@ -239,6 +265,54 @@ impl State {
         }
         self.salvage_work_under_way(parts, is_lost);
         None
+    }
+
+    fn fill_from_home(
+        &self,
+        parts: &mut Parts<'_>,
+        (at, home): (PlaceId, &Home),
+        term: u64,
+        kind: Kind,
+        first: Position,
+    ) -> Option<Position> {
+        let running = || home.running_from(Some(first.0.clone()));
+        let add_left = |parts: &mut Parts<'_>, (key, agent), it| parts.add_left(at, key, agent, it);
+        match kind {
+            Kind::Unjudged => {
+                let all = home.salvaged.starting_at(Some(first.0));
+                parts.fill(
+                    all.map(|(key, it)| ((key, AgentId::FIRST), it)),
+                    |parts, (key, _), it| {
+                        // Its witness may have been lost since.
+                        let trust = Trust::Logged { era: home.era, term }.min(it.trust);
+                        parts.add_outcome(
+                            at,
+                            &key.batch,
+                            Found { outcome: it.outcome.clone(), trust },
+                        )
+                    },
+                )
+            }
+            Kind::Running => parts.fill(
+                running().map(|(key, it)| ((key, AgentId::FIRST), it)),
+                |parts, (key, _), it| {
+                    let launch = home.with_parts(&it);
+                    parts.add_launch(at, key, launch.printed(), self.ends_of(at, launch))
+                },
+            ),
+            Kind::Joined => {
+                running().filter(|(_, it)| it.has_joined_much()).find_map(|(key, it)| {
+                    let launch = home.with_parts(&it);
+                    let all =
+                        launch.joined_values(if key == first.0 { first.1 } else { AgentId::FIRST });
+                    parts.fill(all.map(|(agent, it)| ((key.clone(), agent), it)), add_left)
+                })
+            }
+            Kind::Left => {
+                let all = home.left_states(first);
+                parts.fill(all.map(|(key, agent, it)| ((key, agent), it)), add_left)
+            }
+        }
     }
 
     /// Unlike `Residents::get`, this keeps no parked agent in memory.

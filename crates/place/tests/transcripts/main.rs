@@ -37,6 +37,7 @@ mod holds;
 mod identities;
 mod inspection;
 mod items;
+mod joined_values;
 mod joins;
 mod lapses;
 mod large_launches;

@@ -6,7 +6,7 @@ use crate::launches::{launch, lose_but_for_one_replica, lose_with, outcomes, sal
 use crate::world::{A, World};
 
 impl World {
-    fn rounds_of(&self, replica: &State, term: u64) -> Vec<Vec<(PlaceId, Command)>> {
+    pub fn rounds_of(&self, replica: &State, term: u64) -> Vec<Vec<(PlaceId, Command)>> {
         let round = |from| replica.salvage_round(None, self.directory(), term, &|_| true, from);
         let rounds =
             std::iter::successors(Some(round(Default::default())), |it| it.1.clone().map(round));
