@@ -18,6 +18,7 @@ mod backup;
 mod checkpoint;
 mod election;
 mod followers;
+mod host_size;
 mod intact;
 mod interface;
 mod lazy_follower;
@@ -622,7 +623,9 @@ impl Replica {
     pub fn end_round(&mut self, view: &View, length: Duration) -> Option<Lead> {
         let load = self.tenure.as_mut()?.end_round(length)?;
         let preferred_leader = *self.slots.configuration.replicas.first()?;
+        let need = self.place.host_need(view.now);
         let is_settled = load == 0
+            && need != waypoint_place::HostNeed::Larger
             && preferred_leader == view.me
             && view.pressure.disk == Room::Plenty
             && !view.node(view.me).is_too_slow;
@@ -645,7 +648,8 @@ impl Replica {
             .collect();
         let agents = self.place.state().current()?.agents();
         let away_for = (preferred_leader != view.me).then_some(self.tenure.as_ref()?.led_for);
-        Some(Lead { group, load, away_for, agents, transferees, preferred_leader, is_tied })
+        let lead = Lead { group, load, away_for, agents, transferees, preferred_leader, is_tied };
+        Some(host_size::suit(lead, need, view))
     }
 
     /// How long the commit that is being timed has taken so far.
