@@ -168,6 +168,7 @@ pub use ids::{
 };
 pub use inspect::launch_counts::{LaunchCounts, StatusCounts};
 pub use inspect::place_summary::{OldestDoubt, PlaceSummary};
+pub use leader::HostNeed;
 pub use leader::{Costs, PublishedTables, SteadyClock};
 pub use legacy::VersionedState;
 pub use place::Place;

@@ -15,7 +15,7 @@ use crate::host::long::{Done, Stepped};
 use crate::host::{Context, Counters, Output, Proposal};
 use crate::ids::{Moment, PlaceId};
 use crate::inspect::place_summary::PlaceSummary;
-use crate::leader::{Costs, Leader, PublishedTables, SteadyClock};
+use crate::leader::{Costs, HostNeed, Leader, PublishedTables, SteadyClock};
 use crate::legacy::{self, VersionedState};
 use crate::record::stored;
 use crate::record::stored::Elided;
@@ -141,6 +141,10 @@ impl Place {
     /// The same for the leave that large steps need on a small disk. Only one place of a node may have that at a time.
     pub fn growth_paused_until(&self) -> Option<Moment> {
         self.leader.as_ref()?.growth_paused_until()
+    }
+
+    pub fn host_need(&mut self, now: Moment) -> HostNeed {
+        self.leader.as_mut().map_or(HostNeed::Any, |leader| leader.host_need(now))
     }
 
     /// A throttled owner's agents begin no step here. A new leader throttles nobody.

@@ -98,6 +98,13 @@ impl View {
         Members::new(self.me, self.topology.map.members(place).map(|node| (node, self.node(node))))
     }
 
+    /// If not, the node gives the place to any other that can take it.
+    pub fn is_fit_to_lead(&self, place: PlaceId) -> bool {
+        self.pressure.disk == Room::Plenty
+            && !self.node(self.me).is_too_slow
+            && !self.members(place).must_yield()
+    }
+
     /// Whether the place must give the flushes of one of its nodes time to catch up.
     pub fn outruns_flushes(&self, place: PlaceId) -> bool {
         self.members(place)

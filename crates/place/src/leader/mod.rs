@@ -77,6 +77,7 @@ use self::locks::Locks;
 pub use self::publish::PublishedTables;
 use self::room::Shortage;
 pub use self::schedule::Costs;
+pub use self::schedule::HostNeed;
 use self::schedule::{BlockedSteps, Scheduler};
 use self::shares::Shares;
 use self::transmit::Transmitter;

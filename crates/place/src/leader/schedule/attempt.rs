@@ -128,6 +128,7 @@ impl Leader {
         mut resident: Resident,
     ) -> AgentStep {
         self.scheduler.note_batch_of(&resident.terms.launch);
+        self.scheduler.large_steps.note_step(context.now, &resident);
         let from_home = resident.resume_after_credit();
         // A late step gets another ticket when it leaves for its worker.
         let retry = self.scheduler.retries.get(&id).filter(|it| it.lead_micros.is_none());

@@ -25,6 +25,7 @@ mod confirm;
 mod convoy;
 mod cost;
 mod gate;
+mod host_need;
 mod lanes;
 mod line;
 mod record;
@@ -36,6 +37,7 @@ use self::arrivals::Arrivals;
 pub use self::blocked::{Blocked, BlockedSteps};
 use self::convoy::Convoy;
 pub use self::cost::Costs;
+pub use self::host_need::HostNeed;
 use self::lanes::{Habits, LaneId, Lanes, Member};
 use self::line::Line;
 use self::workers::{Pool, Workers};
@@ -84,6 +86,7 @@ pub struct Scheduler {
     line: Line,
     convoy: Option<Box<Convoy>>,
     visits_before_convoy: usize,
+    large_steps: host_need::LargeSteps,
 }
 
 /// What the attempts at one step have in common.
@@ -171,8 +174,9 @@ impl Scheduler {
     /// Frees the memory that empty queues keep.
     pub fn repack(&mut self) {
         if self.len() == 0 && self.retries.is_empty() {
-            let Scheduler { tenure, seed, steps, inline_fuel, .. } = *self;
-            *self = Scheduler { tenure, seed, steps, inline_fuel, ..Scheduler::default() };
+            let Scheduler { tenure, seed, steps, inline_fuel, large_steps, .. } = *self;
+            *self =
+                Scheduler { tenure, seed, steps, inline_fuel, large_steps, ..Scheduler::default() };
         }
     }
 
