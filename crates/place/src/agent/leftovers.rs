@@ -35,7 +35,7 @@ pub enum LeftoverKind {
 }
 
 /// Which part of a lost place some salvaged leftovers are from. A home keeps only the newest of each part.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Origin {
     /// Its mailboxes, and the letters that it had yet to deliver.
     Mail(PlaceId),

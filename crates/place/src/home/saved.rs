@@ -8,7 +8,7 @@ use super::Home;
 use crate::agent::leftovers::{Leftovers, Origin};
 use crate::agent::report::Report;
 use crate::common::sizes;
-use crate::ids::{AgentId, LaunchKey, PlaceId};
+use crate::ids::{AgentId, LaunchKey};
 use crate::store::map::Value;
 
 impl Value for SavedState {
@@ -68,9 +68,8 @@ impl Home {
         let Some((batch, outcome)) = self.batch(batch).zip(outcomes.get(id)) else {
             return Vec::new();
         };
-        let range = (id.clone(), Origin::Mail(PlaceId(0)))..=(id.clone(), Origin::Outcome);
         let counts = |origin| origin == Origin::Outcome || outcome.has_suffered_a_loss();
-        let salvaged = batch.salvaged.range(range).filter(|((_, origin), _)| counts(*origin));
-        outcomes.leftovers(id).into_iter().chain(salvaged.map(|(_, (_, it))| it.clone())).collect()
+        let salvaged = self.salvaged_leftovers(batch, id).filter(|it| counts(it.origin));
+        outcomes.leftovers(id).into_iter().chain(salvaged.map(|it| it.leftovers)).collect()
     }
 }

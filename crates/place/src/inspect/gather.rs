@@ -35,7 +35,7 @@ pub enum PendingView {
 #[derive(Clone, Copy)]
 pub struct Inspector<'a> {
     pub state: &'a State,
-    pub programs: &'a crate::host::programs::Programs,
+    pub programs: &'a crate::common::programs::Programs,
     pub now: Timestamp,
     /// For how long this leader has been offering an item of the outbox, if it has no verdict.
     pub offered_for: &'a dyn Fn(PlaceId, Sequence) -> Option<Duration>,

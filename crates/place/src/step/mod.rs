@@ -62,7 +62,7 @@ pub struct AgentStep {
     pub(crate) place: PlaceId,
     pub(crate) id: ResidentId,
     pub(crate) resident: Resident,
-    pub(crate) program: crate::host::programs::StepProgram,
+    pub(crate) program: crate::common::programs::StepProgram,
     pub(crate) directory: Arc<Directory>,
     pub(crate) tables: Tables,
     pub(crate) bindings: crate::outside::Bindings,
