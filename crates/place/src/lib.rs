@@ -147,6 +147,7 @@ pub use common::directory::{BackupOrder, Directory, Listing, Restoration, Standi
 pub use common::encoding::Malformed;
 pub use common::ledger::Usage;
 pub use common::prefetch::prefetch;
+pub use common::programs::{Link, ProgramCache, Programs, StoredProgram};
 pub use common::tenant::{BatchTag, OwnerCounts, Tenant};
 pub use common::version::{
     BASE_VERSION, Options, SUPPORTED_VERSIONS, VERSION, VERSION_14, VERSION_15, VERSION_16,
@@ -158,7 +159,6 @@ pub use host::concluded::Concluded;
 pub use host::consent::Consent;
 pub use host::exchange::{Exchange, Task};
 pub use host::long::{Step, Stepped, Urgency};
-pub use host::programs::{Link, ProgramCache, Programs, StoredProgram};
 pub use host::{
     Context, Counters, FreeDisk, Headroom, Hosts, LongQueue, MapFreshness, Output, Proposal, Room,
     Uptime, Uptimes,

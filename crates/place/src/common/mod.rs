@@ -5,6 +5,7 @@ pub mod directory;
 pub mod fields;
 pub mod ledger;
 pub mod prefetch;
+pub mod programs;
 pub mod sizes;
 pub mod tenant;
 pub mod tick_names;

@@ -88,11 +88,19 @@ impl ProgramCache {
         linked_bytes: u64,
         modules: Vec<Module>,
     ) -> StoredProgram {
-        let stored = StoredProgram::from(program.clone());
+        StoredProgram { form: self.keep(&program, linked_bytes, modules), ..program.into() }
+    }
+
+    fn keep(
+        self: &Arc<Self>,
+        program: &Arc<Program>,
+        linked_bytes: u64,
+        modules: Vec<Module>,
+    ) -> Form {
         let (cache, linked, was_used) = (self.clone(), None.into(), false.into());
         let cached = Arc::new(Cached { cache, modules, linked_bytes, linked, was_used });
-        self.offer(&cached, &program);
-        StoredProgram { form: Form::Cached(cached), ..stored }
+        self.offer(&cached, program);
+        Form::Cached(cached)
     }
 
     /// The size of the programs that are linked.
@@ -189,7 +197,9 @@ mod tests {
     fn cache_of(count: usize) -> (Arc<ProgramCache>, Vec<StoredProgram>) {
         let cache = ProgramCache::new(|_| Ok(Arc::default()));
         cache.set_bytes_max(30);
-        let all = (0..count).map(|_| cache.add(Arc::default(), 10, Vec::new())).collect();
+        let forms = (0..count).map(|_| cache.keep(&Arc::default(), 10, Vec::new()));
+        let stored = |form| StoredProgram { manifest: Manifest::default(), has_main: true, form };
+        let all = forms.map(stored).collect();
         (cache, all)
     }
 

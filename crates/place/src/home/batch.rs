@@ -12,7 +12,6 @@ use super::held_index::HeldIndex;
 use super::outcomes::{OutcomeList, OutcomeStore};
 use crate::agent::leftovers::{Leftovers, Origin};
 use crate::agent::report::Outcome;
-use crate::command::SalvagedLeftovers;
 use crate::command::failure_groups::FailureGroups;
 use crate::command::view::{Failed, Tally, View};
 use crate::common::tick_names::is_plan;
@@ -49,7 +48,8 @@ pub struct Batch {
     pub awaited: BTreeSet<Name>,
     /// How many of [`Home::left`](super::Home) are its own.
     pub(crate) left: u64,
-    /// By launch: what the replicas of lost places had that no outcome shows, each with how new it is.
+    /// By launch: what the replicas of lost places had that no outcome shows, each with how new it is. From format 16
+    /// on, they go to [`Home::leftovers`](super::Home).
     pub salvaged: BTreeMap<(Name, Origin), (u64, Arc<Leftovers>)>,
     /// What the batch adds to its home's two ledgers.
     pub counted_bytes: usize,
@@ -213,19 +213,6 @@ impl Batch {
     /// Some of the failed children of the launches that still run.
     pub fn failed_children_of_running(&self) -> impl Iterator<Item = Arc<Failed>> {
         self.children_of_running.values().flatten().take(FAILURES_LISTED_MAX).cloned()
-    }
-
-    /// Keeps salvaged leftovers unless it has newer ones. Returns the sizes of what it had and of what it has.
-    pub fn keep_salvaged(&mut self, salvaged: SalvagedLeftovers) -> (usize, usize) {
-        let SalvagedLeftovers { id, origin, age, leftovers } = salvaged;
-        let (key, bytes) = ((id, origin), leftovers.size_bytes());
-        if self.salvaged.get(&key).is_some_and(|(newest, _)| *newest > age) {
-            return (0, 0);
-        }
-        self.programs_of_failures.extend(leftovers.program());
-        self.programs.extend(leftovers.program());
-        let earlier = self.salvaged.insert(key, (age, leftovers));
-        (earlier.map_or(0, |(_, it)| it.size_bytes()), bytes)
     }
 
     pub fn tally(&self) -> Tally {

@@ -47,11 +47,12 @@ pub use self::witnessed::ListId;
 use self::witnessed::Witnessed;
 use crate::agent::cancellation::Cancellation;
 use crate::agent::launch::KnownLaunch;
+use crate::agent::leftovers::Origin;
 use crate::agent::report::outcome_bytes;
 use crate::agent::report::{Outcome, Report};
 use crate::agent::trace::Trace;
 use crate::command::view::{Tally, View};
-use crate::command::{Found, Rejection, Reply, Results, SalvagedLeftovers, Trust};
+use crate::command::{Found, Rejection, Reply, Results, Trust};
 use crate::common::ledger::Ledger;
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Timestamp, owner_of};
 use crate::store::alarms::Alarms;
@@ -84,6 +85,9 @@ pub struct Home {
     /// Likewise: the whole states that other homes had no room for (`state/left.rs`), and those that came after their
     /// outcomes.
     pub(crate) left: Map<(u64, (Name, AgentId)), SavedState>,
+    /// Likewise, from format 16 on: see [`Batch::salvaged`]. No earlier format has the field, so only its keys store it.
+    #[serde(skip)]
+    pub(crate) leftovers: Map<(u64, (Name, Origin)), salvaged::Aged>,
     /// Likewise: the number of the last message from outside, for each launch and sender. See `leader/send.rs`.
     pub(crate) senders: Map<(u64, u128), u64>,
     /// A launch is listed once for each cause for which it has held agents. See `held_index.rs`.
@@ -157,6 +161,7 @@ impl Home {
         Outcome => outcome_store.filed,
         StatesOfOutcome => outcome_store.states,
         LeftState => left,
+        SalvagedLeftovers => leftovers,
         Timeout => timeouts.all,
         Sender => senders,
         HeldLaunch => held,
@@ -293,15 +298,6 @@ impl Home {
         self.recount(name, old_bytes, size(self), saved_bytes);
     }
 
-    pub fn keep_salvaged(&mut self, name: &Name, salvaged: SalvagedLeftovers) {
-        if salvaged.leftovers.is_blank() {
-            return;
-        }
-        let batch = self.batch_mut(name);
-        let (old_bytes, new_bytes) = batch.keep_salvaged(salvaged);
-        self.replace_saved(name, (old_bytes, old_bytes), (new_bytes, new_bytes));
-    }
-
     /// Counts one thing in place of another, given the size of each and of the saved states in it.
     fn replace_saved(&mut self, name: &Name, old: (usize, usize), new: (usize, usize)) {
         let Some(batch) = self.batches.get_mut(name) else { return };
@@ -323,6 +319,9 @@ impl Home {
 
         self.senders.drop_group(batch.outcomes.number, batch.senders);
         self.left.drop_group(batch.outcomes.number, batch.left);
+        let leftovers =
+            self.leftovers.group(batch.outcomes.number, Default::default()).take(1).count();
+        self.leftovers.drop_group(batch.outcomes.number, leftovers as u64);
         self.bytes.subtract(owner_of(name), batch.counted_bytes);
         self.saved_bytes.subtract(owner_of(name), batch.saved_bytes);
     }

@@ -5,7 +5,6 @@ pub mod concluded;
 pub mod consent;
 pub mod exchange;
 pub mod long;
-pub mod programs;
 
 mod uptimes;
 
@@ -22,6 +21,7 @@ use crate::agent::hints::{Hint, Hints};
 use crate::command::{Reply, Ticket};
 use crate::common::backstop::Backstop;
 use crate::common::directory::Directory;
+use crate::common::programs::Programs;
 use crate::common::tenant::{BatchTag, OwnerCounts, Tenant};
 use crate::handoff::message::Message;
 use crate::host::long::Step;
@@ -43,7 +43,7 @@ pub struct Context<'a> {
     pub has_other_nodes: bool,
     /// Must contain every program that the place's state refers to, and the programs of every message
     /// and command that is passed in.
-    pub programs: &'a programs::Programs,
+    pub programs: &'a Programs,
     pub hints: &'a Hints,
     /// The node's load that counts against every owner. Homes start launches more slowly from 50, and at a trickle
     /// from 100.

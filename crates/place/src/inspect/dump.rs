@@ -9,7 +9,7 @@ use waypoint_machine::{Budget, Extent, Machine, Program};
 
 use crate::command::view::{AgentDump, View};
 use crate::common::backstop::unmetered_time;
-use crate::host::programs::StoredProgram;
+use crate::common::programs::StoredProgram;
 use crate::ids::LaunchKey;
 
 const DUMPS_MAX: usize = 8;

@@ -130,13 +130,13 @@ impl State {
     }
 
     /// For a test: the length of the header that a flush would write now, and what the accounts would have of it. It is
-    /// `None` after a loss, and during a restore, whose records are not counted.
+    /// `None` during a restore, and while a loss recovery notes the living agents, which are counted only roughly.
     pub fn audit_header(&self) -> Option<(u64, u64)> {
         let mut state = self.clone();
         state.shelve(state.version);
         let counted = state.header_bytes() + state.usage().name_bytes + state.sessions.size_bytes();
         let counted = counted + state.outbox.bytes().total();
-        (!self.loss_recovery.has_losses() && self.backup.loading_bytes() == 0)
+        (self.loss_recovery.seen.is_none() && self.backup.loading_bytes() == 0)
             .then(|| (state.encode_header().len() as u64, counted))
     }
 

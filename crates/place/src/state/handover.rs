@@ -8,10 +8,12 @@
 
 use super::{Event, Item, State};
 use crate::common::fields::account_for_fields;
+use crate::common::version::VERSION_16;
 use crate::handoff::handover::{HandoverCursor, HandoverPart};
 use crate::handoff::letter::{HandoverState, Letter};
 use crate::ids::{PlaceId, Timestamp};
 use crate::record::Lifecycle;
+use crate::store::keys::Kind;
 
 /// The first part is small, because the rest of its letter may be large. Each later one is larger, up to a limit.
 const FIRST_PART_BYTES: usize = 4 << 10;
@@ -57,7 +59,8 @@ impl State {
             .homes
             .iter()
             .flat_map(|(id, home)| home.maps().map(|(kind, map)| ((*id, kind as u8), map)));
-        let mut maps = Vec::from_iter(maps.filter(|(id, _)| *id >= from.map));
+        let is_known = |kind| self.version >= VERSION_16 || kind != Kind::SalvagedLeftovers as u8;
+        let mut maps = Vec::from_iter(maps.filter(|(id, _)| *id >= from.map && is_known(id.1)));
         maps.sort_by_key(|(id, _)| *id);
         for (id, map) in maps {
             let key = from.key.as_deref().filter(|_| id == from.map);

@@ -53,7 +53,6 @@ impl State {
         else {
             return 0;
         };
-        let batch = home.batch(&given.batch);
         let key = |id: &Name| LaunchKey { batch: given.batch.clone(), id: id.clone() };
         let outcomes =
             given.outcomes.iter().map(|it| &it.outcome).filter(|it| it.saved_bytes() > 0);
@@ -69,8 +68,7 @@ impl State {
             home.left_state(&key(id), *agent).is_none().then_some(saved.bytes.len())
         });
         let leftovers = given.leftovers.iter().filter_map(|it| {
-            let is_kept =
-                batch.is_some_and(|batch| batch.salvaged.contains_key(&(it.id.clone(), it.origin)));
+            let is_kept = home.leftovers_from(&given.batch, &it.id, it.origin).is_some();
             (!is_kept).then(|| it.leftovers.size_bytes())
         });
         outcomes.chain(agents).chain(left).chain(leftovers).sum()
@@ -78,6 +76,7 @@ impl State {
 
     pub(super) fn keep_salvaged(&mut self, at: PlaceId, given: Salvaged, events: &mut Vec<Event>) {
         let Salvaged { clock, batch, mut outcomes, mut agents, .. } = given;
+        let version = self.version;
         let key = |id: &Name| LaunchKey { batch: batch.clone(), id: id.clone() };
         let Some(home) = self.homes.get_mut(&at).filter(|_| !self.forgotten.contains(&batch))
         else {
@@ -94,7 +93,7 @@ impl State {
         }
         outcomes.into_iter().for_each(|found| keep_outcome(home, key(&found.outcome.id), found));
         given.left.into_iter().for_each(|(id, agent, it)| home.keep_left(&key(&id), agent, it));
-        given.leftovers.into_iter().for_each(|each| home.keep_salvaged(&batch, each));
+        given.leftovers.into_iter().for_each(|each| home.keep_salvaged(&batch, each, version));
         // Replicas come in any order, and some are far behind.
         agents.retain(|(id, copy)| {
             // A report whose state is yet to come must not pass for the state, nor replace one.
@@ -111,7 +110,7 @@ impl State {
             if is_in_time {
                 remains_of(home, &key(&id)).agents.insert(copy.agent, copy);
             } else {
-                keep_late_state(home, &key(&id), &copy);
+                keep_late_state(home, &key(&id), &copy, version);
             }
         }
         for (id, printed) in given.printed {
@@ -122,7 +121,11 @@ impl State {
             } else if outcome().is_none_or(|it| !it.output.starts_with(&printed.text)) {
                 let (age, output) =
                     (printed.text.len(), Leftover::output(AgentId::FIRST, &printed.text));
-                home.keep_salvaged(&batch, salvaged(id, Origin::Output, age as u64, [output]));
+                home.keep_salvaged(
+                    &batch,
+                    salvaged(id, Origin::Output, age as u64, [output]),
+                    version,
+                );
             }
         }
         if self.version >= VERSION_16 {
@@ -200,13 +203,12 @@ impl State {
         // An earlier loss recovery has reported these.
         for copy in remains.agents.values() {
             if home.whole_launch(key).is_some_and(|it| it.has_seen_end_of(copy.agent)) {
-                keep_late_state(home, key, copy);
+                keep_late_state(home, key, copy, self.version);
             }
         }
         // The second place that knew of a message from outside may have been lost too.
-        let mail = (key.id.clone(), Origin::Mail(at));
         let had_mail = self.version >= VERSION_14
-            && home.batch(&key.batch).is_some_and(|batch| batch.salvaged.contains_key(&mail));
+            && home.leftovers_from(&key.batch, &key.id, Origin::Mail(at)).is_some();
         let lacks_mail =
             had_mail || (self.may_have_lost_mail(at, key) && self.is_awaiting_owner(at, key));
         self.with_launch(at, key, events, |launch, effects| {
@@ -260,7 +262,7 @@ impl State {
         if let Some(main) = remains.agents.remove(&AgentId::FIRST) {
             report = report.with_state_of(main);
         }
-        remains.agents.values().for_each(|copy| keep_late_state(home, key, copy));
+        remains.agents.values().for_each(|copy| keep_late_state(home, key, copy, self.version));
         self.with_launch(at, key, events, |launch, effects| launch.abandon(report, effects));
     }
 }
@@ -328,7 +330,7 @@ fn add_late_outcome(given: &mut Salvaged, late: &Outcome, kept: &Outcome) {
 }
 
 /// Keeps the state of an agent whose launch has been judged, unless a report shows the agent at least as far on.
-fn keep_late_state(home: &mut Home, key: &LaunchKey, copy: &Report) {
+fn keep_late_state(home: &mut Home, key: &LaunchKey, copy: &Report, version: u8) {
     let is_its = |report: &&Report| report.agent == copy.agent;
     let is_behind = |report: &Report| {
         report.may_be_stale()
@@ -346,7 +348,7 @@ fn keep_late_state(home: &mut Home, key: &LaunchKey, copy: &Report) {
     };
     if is_news {
         let (origin, state) = (Origin::Agent(copy.agent), state_in(copy));
-        home.keep_salvaged(&key.batch, salvaged(key.id.clone(), origin, 0, state));
+        home.keep_salvaged(&key.batch, salvaged(key.id.clone(), origin, 0, state), version);
     }
 }
 

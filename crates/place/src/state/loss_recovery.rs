@@ -39,6 +39,8 @@ use crate::home::{Batch, Home, Loss};
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Sequence};
 use crate::store::shelf::{Names, as_set};
 
+const SEEN_ENTRIES: usize = 8;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LossRecovery {
     pub(crate) lost: BTreeMap<PlaceId, Era>,
@@ -96,6 +98,12 @@ impl LossRecovery {
     /// For the latest loss.
     pub(super) fn has_begun_judging(&self) -> bool {
         self.reached >= (self.era, Phase::Judge)
+    }
+
+    /// See [`State::header_bytes`]. A launch that has been seen has a tree of its own.
+    pub(super) fn entries(&self) -> usize {
+        let seen = self.seen.as_ref().map_or(0, BTreeMap::len);
+        SEEN_ENTRIES * seen + self.marks.len() + self.parting.len()
     }
 
     pub fn batches(&self) -> Vec<Name> {

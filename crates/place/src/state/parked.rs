@@ -147,11 +147,17 @@ impl Parked {
 
     /// All of them, with their images.
     pub(super) fn whole(&self) -> impl Iterator<Item = Resident> {
-        self.starting_at(None).filter_map(|(id, outline)| {
-            let mut resident = self.all.read(&id)?;
-            outline.complete(&mut resident);
-            Some(Arc::unwrap_or_clone(resident))
-        })
+        self.starting_at(None).filter_map(|it| self.read_whole(it))
+    }
+
+    pub(super) fn whole_of(&self, launch: &LaunchKey) -> impl Iterator<Item = Resident> {
+        self.of_launch(launch).filter_map(|it| self.read_whole(it))
+    }
+
+    fn read_whole(&self, (id, outline): Listed) -> Option<Resident> {
+        let mut resident = self.all.read(&id)?;
+        outline.complete(&mut resident);
+        Some(Arc::unwrap_or_clone(resident))
     }
 
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {

@@ -129,7 +129,7 @@ impl State {
             account_for_fields! {
                 Home: home;
                 handles: claims copies batches records parts outcome_store left witnessed salvaged
-                    era;
+                    era leftovers;
                 ignores: number inbound senders held timeouts clock_lead_micros untold mailboxes
                     unshown uncopied loss promised remains newest_images forgotten bytes saved_bytes
                     owing asking
@@ -143,11 +143,16 @@ impl State {
         {
             parts.add_left(self.id, launch, agent, saved);
         }
-        for (home, batch, salvaged) in self.leftovers(is_lost) {
-            let (program, bytes) = (salvaged.leftovers.program(), salvaged.leftovers.size_bytes());
-            if let Some(part) = parts.with_room(home, &batch, program, bytes) {
-                part.leftovers.push(salvaged);
-            }
+        let is_left =
+            |key: &LaunchKey, home| !is_lost(home) || self.mail_at_home(home, key).is_empty();
+        let mut mail = BTreeMap::<_, Vec<Leftover>>::new();
+        let of_residents = self.residents.whole().flat_map(|it| mail_at(&it));
+        for (home, key, item) in of_residents.chain(self.mail_in_outbox()) {
+            mail.entry((home, key)).or_default().push(item);
+        }
+        for ((home, key), items) in mail.into_iter().filter(|((home, key), _)| is_left(key, *home))
+        {
+            parts.add_leftovers(home, &key.batch, self.as_mail(&key, items));
         }
     }
 
@@ -189,43 +194,43 @@ impl State {
         main.into_iter().chain(launch.failures()).chain(launch.returned_children(at)).collect()
     }
 
-    /// The messages and output that were waiting here, and what lost homes had been given by other replicas. Each
-    /// comes with its home and its batch.
-    fn leftovers(
+    /// All the messages and output that were waiting here for a launch, if some were at its lost home, `at`.
+    pub(super) fn mail_with_home(&self, at: PlaceId, key: &LaunchKey) -> Option<SalvagedLeftovers> {
+        let at_home = Some(self.mail_at_home(at, key)).filter(|it| !it.is_empty())?;
+        let active = self.residents.active().filter(|(_, it)| it.terms.launch == *key);
+        let of_residents = active.flat_map(|(_, it)| mail_at(it));
+        let of_residents =
+            of_residents.chain(self.residents.parked.whole_of(key).flat_map(|it| mail_at(&it)));
+        let own = |(home, launch, item): (_, LaunchKey, _)| {
+            (home == at && launch == *key).then_some(item)
+        };
+        let items = of_residents.filter_map(own).chain(at_home);
+        Some(self.as_mail(key, items.chain(self.mail_in_outbox().filter_map(own))))
+    }
+
+    fn as_mail(
         &self,
-        is_lost: impl Fn(PlaceId) -> bool,
-    ) -> Vec<(PlaceId, Name, SalvagedLeftovers)> {
-        let (mut all, mut mail) = (Vec::new(), BTreeMap::<_, Vec<Leftover>>::new());
-        let mut add =
-            |home, key: &LaunchKey, item| mail.entry((home, key.clone())).or_default().push(item);
-        for resident in self.residents.whole() {
-            let Terms { launch, home, .. } = &*resident.terms;
-            resident.unreceived().for_each(|(to, it)| add(*home, launch, message(to, it)));
-        }
-        for (id, home) in self.homes_held().filter(|(id, _)| is_lost(**id)) {
-            for (key, launch) in home.running_from(None) {
-                let launch = home.with_parts(&launch);
-                let unread = launch
-                    .unread()
-                    .flat_map(|(machine, posts)| Vec::from_iter(mail_in(machine, &posts)));
-                launch.unreceived().chain(unread).for_each(|item| add(*id, &key, item));
-            }
-            for (name, batch) in home.batches.iter() {
-                for ((launch, origin), (age, leftovers)) in batch.salvaged.clone() {
-                    let salvaged = SalvagedLeftovers { id: launch, origin, age, leftovers };
-                    all.push((*id, name.clone(), salvaged));
-                }
-            }
-        }
-        for (home, launch, items) in
-            self.outbox.iter().filter_map(|(to, _, it)| self.mail_of(to, it))
-        {
-            items.into_iter().for_each(|it| add(home, launch, it));
-        }
-        for ((home, LaunchKey { batch, id }), items) in mail {
-            all.push((home, batch, salvaged(id, Origin::Mail(self.id), self.clock.0, items)));
+        key: &LaunchKey,
+        items: impl IntoIterator<Item = Leftover>,
+    ) -> SalvagedLeftovers {
+        salvaged(key.id.clone(), Origin::Mail(self.id), self.clock.0, items)
+    }
+
+    fn mail_at_home(&self, at: PlaceId, key: &LaunchKey) -> Vec<Leftover> {
+        let mut all = Vec::new();
+        for (_, home) in self.homes_held().filter(|(id, _)| **id == at) {
+            let Some(record) = home.read_launch(key) else { continue };
+            let launch = home.with_parts(&record);
+            all.extend(launch.unreceived());
+            launch.unread().for_each(|(machine, posts)| all.extend(mail_in(machine, &posts)));
         }
         all
+    }
+
+    /// Each with its home and its launch.
+    fn mail_in_outbox(&self) -> impl Iterator<Item = (PlaceId, LaunchKey, Leftover)> {
+        let all = self.outbox.iter().filter_map(|(to, _, it)| self.mail_of(to, it));
+        all.flat_map(|(home, key, items)| items.into_iter().map(move |it| (home, key.clone(), it)))
     }
 
     /// The messages and the output in an item of the outbox, with their home and their launch.
@@ -321,6 +326,12 @@ pub(super) fn salvaged(
     items: impl IntoIterator<Item = Leftover>,
 ) -> SalvagedLeftovers {
     SalvagedLeftovers { id, origin, age, leftovers: Arc::new(items.into_iter().collect()) }
+}
+
+/// The messages that a machine has yet to receive, each with its home and its launch.
+fn mail_at(resident: &Resident) -> Vec<(PlaceId, LaunchKey, Leftover)> {
+    let Terms { launch, home, .. } = &*resident.terms;
+    resident.unreceived().map(|(to, it)| (*home, launch.clone(), message(to, it))).collect()
 }
 
 fn message(to: AgentId, parcel: &Bytes) -> Leftover {

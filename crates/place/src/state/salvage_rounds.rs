@@ -10,7 +10,7 @@ use waypoint_machine::{ProgramHash, SavedState};
 use super::State;
 use crate::agent::launch::Terms;
 use crate::agent::report::{Outcome, Report};
-use crate::command::{Command, Found, Printed, Salvaged, Trust};
+use crate::command::{Command, Found, Printed, Salvaged, SalvagedLeftovers, Trust};
 use crate::common::directory::{Directory, Standing};
 use crate::common::sizes;
 use crate::home::{Batch, Home, Outcomes};
@@ -41,6 +41,7 @@ enum Kind {
     Running,
     Joined,
     Left,
+    Leftovers,
 }
 
 impl Default for SalvageCursor {
@@ -166,6 +167,13 @@ impl Parts<'_> {
         }
     }
 
+    pub(super) fn add_leftovers(&mut self, at: PlaceId, batch: &Name, salvaged: SalvagedLeftovers) {
+        let (program, bytes) = (salvaged.leftovers.program(), salvaged.leftovers.size_bytes());
+        if let Some(part) = self.with_room(at, batch, program, bytes) {
+            part.leftovers.push(salvaged);
+        }
+    }
+
     /// Adds items until the round is full, and returns the position of the first that is left.
     fn fill<T>(
         &mut self,
@@ -237,7 +245,7 @@ impl State {
             }
         }
         let start = (LaunchKey { batch: Name::default(), id: Name::default() }, AgentId::FIRST);
-        for kind in [Kind::Unjudged, Kind::Running, Kind::Joined, Kind::Left] {
+        for kind in [Kind::Unjudged, Kind::Running, Kind::Joined, Kind::Left, Kind::Leftovers] {
             for (number, (&at, home)) in self.homes_held().enumerate().filter(|it| is_lost(*it.1.0))
             {
                 let cursor = |first| Cursor::InHome { kind, home: number, first };
@@ -297,6 +305,9 @@ impl State {
                 running().map(|(key, it)| ((key, AgentId::FIRST), it)),
                 |parts, (key, _), it| {
                     let launch = home.with_parts(&it);
+                    if let Some(mail) = self.mail_with_home(at, &key) {
+                        parts.add_leftovers(at, &key.batch, mail);
+                    }
                     parts.add_launch(at, key, launch.printed(), self.ends_of(at, launch))
                 },
             ),
@@ -306,6 +317,22 @@ impl State {
                     let all =
                         launch.joined_values(if key == first.0 { first.1 } else { AgentId::FIRST });
                     parts.fill(all.map(|(agent, it)| ((key.clone(), agent), it)), add_left)
+                })
+            }
+            Kind::Leftovers => {
+                home.batches.starting_at(Some(first.0.batch.clone())).find_map(|(name, batch)| {
+                    let from =
+                        if name == first.0.batch { first.0.id.clone() } else { Name::default() };
+                    let after = |id: &Name| {
+                        home.next_with_leftovers(&batch, &smol_str::format_smolstr!("{id}\0"))
+                    };
+                    let ids = std::iter::successors(home.next_with_leftovers(&batch, &from), after);
+                    let keys =
+                        ids.map(|id| ((LaunchKey { batch: name.clone(), id }, AgentId::FIRST), ()));
+                    parts.fill(keys, |parts, (key, _), ()| {
+                        home.salvaged_leftovers(&batch, &key.id)
+                            .for_each(|it| parts.add_leftovers(at, &name, it))
+                    })
                 })
             }
             Kind::Left => {

@@ -114,6 +114,7 @@ impl State {
         let entries = self.sweeps.len() + self.launch_holds.len() + self.cancellations.entries();
         // The arguments of such a launch count with the letter that has their copy.
         let entries = entries + 2 * self.witness.waiting.len() + self.tables.count();
+        let entries = entries + self.loss_recovery.entries();
         let of_shelves: usize = self.own_shelves().map(|(_, it)| it.header_bytes()).sum();
         let of_homes: usize = self.stored_homes().map(Home::header_bytes).sum();
         let of_channels = self.outbox.next.memory_bytes() + self.cancellations.channel_bytes();

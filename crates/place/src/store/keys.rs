@@ -58,6 +58,8 @@ pub enum Kind {
     OutsideCall = 71,
     /// By owner and resident.
     Swapped = 72,
+    /// By list, id and origin. It has keys only from format 16 on.
+    SalvagedLeftovers = 73,
     /// The rest are shelves, which have keys only from format 16 on. These are by the batch's name.
     Batch = 80,
     ClaimList = 81,

@@ -26,6 +26,13 @@ fn results(world: &mut World, home: PlaceId) -> Reply {
     world.ask(home, Command::Results { batch: "batch".into(), from: 0, wait: false })
 }
 
+/// The accounts may leave something out, but a flush writes all of the header.
+fn held_bytes(world: &World, at: PlaceId) -> u64 {
+    let mut written_bytes = 0;
+    world.state(at).flush(&mut |_, value| written_bytes += value.map_or(0, <[u8]>::len) as u64);
+    written_bytes + world.state(at).memory_bytes()
+}
+
 fn order(phase: Phase) -> Command {
     let (lost, batches) = (vec![(A, B)], None);
     Command::LossRecovery(LossRecoveryOrder { era: Era(1), phase, lost, registrars: 0..1, batches })
@@ -41,7 +48,7 @@ fn lose_in_little_memory(world: &mut World, at: PlaceId, replica: Option<&State>
             salvage(world, replica, 1);
         }
         world.flush(at);
-        let bytes = world.state(at).header_bytes() + world.state(at).memory_bytes();
+        let bytes = held_bytes(world, at);
         assert!(bytes < HELD_BYTES_MAX, "{bytes} bytes stay in memory before {phase:?}");
     });
     for (_, record) in world.records[first..].iter().filter(|(place, _)| *place == at) {
@@ -72,6 +79,21 @@ fn the_states_and_the_output_that_a_replica_sends_wait_in_the_store() {
     let replica = world.state(A).clone();
     lose_in_little_memory(&mut world, B, Some(&replica));
     assert_all_have_ended(results(&mut world, A));
+}
+
+#[test]
+fn the_mail_and_the_states_that_no_outcome_shows_stay_in_the_store() {
+    let source = "def main(it): it = 'y' * 300_000; send(me(), it); sleep(9999); return it";
+    for is_late in [false, true] {
+        let mut world = world_with(A, source);
+        let replica = world.state(A).clone();
+        lose_in_little_memory(&mut world, B, Some(&replica).filter(|_| !is_late));
+        world.room = |_, _| Room::default();
+        salvage(&mut world, &replica, 1);
+        world.flush(B);
+        assert!(held_bytes(&world, B) < HELD_BYTES_MAX);
+        assert!(world.state(B).size_bytes() > LAUNCHES * 600_000);
+    }
 }
 
 #[test]

@@ -486,6 +486,7 @@ fn an_agent_that_is_too_large_for_a_new_leader_waits_for_a_larger_one() {
     world.set_backstop(&crate::backstop::SmallHost);
     world.fail_over(A);
     world.pass(20.0);
+    assert_eq!(world.place(A).host_need(Default::default()), waypoint_place::HostNeed::Larger);
     world.set_backstop(&());
     world.fail_over(A);
     assert_eq!(result(&world.finish()), 600_000);

@@ -79,14 +79,14 @@ fn only_a_state_from_a_record_that_may_not_have_been_committed_is_unconfirmed() 
 }
 
 #[test]
-fn the_output_of_running_launches_is_salvaged_a_little_at_a_time() {
+fn the_output_and_the_mail_of_running_launches_are_salvaged_a_little_at_a_time() {
     let mut world = World::new();
     for number in 0..40 {
         launch(
             &mut world,
             A,
             &number.to_string(),
-            "def main(_): print('x' * 500_000); sleep(9999)",
+            "def main(_): print('x' * 400_000); send(me(), 'y' * 400_000); sleep(9999)",
         );
         world.pass(1.0);
     }
