@@ -36,6 +36,11 @@ pub struct Features {
     /// The nodes are divided into regions.
     #[arg(long)]
     pub regions: bool,
+    // A few places hide whatever grows with their number (journal/bugs/LM4-one-launch-cancels-its-children.md). It is off
+    // because a seed takes many times as long. Use it after a change to what a place tells all the others.
+    /// The cluster has 200 places.
+    #[arg(long, conflicts_with_all = ["retirements", "losses", "lasting_cuts", "member_changes", "overlapping_commands"])]
+    pub many_places: bool,
 
     // It found a node that missed the map for ever, in 2 of its first 200 seeds
     // (journal/decisions/22-retirement.md). It is off to keep plain seeds as they are. Use it after a change
@@ -257,6 +262,9 @@ impl Features {
         scenario.workloads.extend([workloads::TIDIERS; 3].iter().filter(|_| self.cleanups));
         scenario.workloads.extend([workloads::STUMBLERS; 3].iter().filter(|_| self.holds));
         scenario.allows_known_issues = self.known_issues;
+        if self.many_places {
+            scenario.add_many_places();
+        }
         if self.timed {
             scenario.keep_default_settings();
         }

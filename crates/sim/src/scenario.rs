@@ -16,6 +16,7 @@ use crate::workloads::{self, Workload};
 
 /// A capacity that no run fills.
 pub const ROOMY: u64 = 10_000;
+const MANY_PLACES: u32 = 200;
 
 /// How many times faster things happen in a *frenzy*. See `whip_into_frenzy`.
 const FRENZY_HASTE: u32 = 10;
@@ -217,6 +218,11 @@ impl Scenario {
             settings.paused_bytes_max = random.pick(&[0, 1 << 14]);
         }
         settings.convoy_backlog_min = random.pick(&[0, usize::MAX]);
+    }
+
+    pub fn add_many_places(&mut self) {
+        let (nodes, capacity) = (self.map.nodes.clone(), self.map.initial_capacity);
+        self.replace_map(ClusterMap::new(nodes, MANY_PLACES, capacity));
     }
 
     /// Two or three regions, of three hosts each. Some hosts have a second node.
