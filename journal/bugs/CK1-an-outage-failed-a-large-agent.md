@@ -8,7 +8,7 @@
 
 **Fix.** The 30 s begin again whenever one of the place's nodes is down.
 
-**What is left.** Nothing hands the leadership to a larger node. If the small one is the preferred leader, the agent still fails, with no fault. That is CK1b, and its case is `mixed_hosts:large-host-follows`.
+What was left is [CK1b](CK1b-a-small-leader-kept-its-place.md).
 
 **Test.** The case `mixed_hosts:large-host-down`, and `the_wait_for_a_larger_host_begins_when_every_node_is_back` in `transcripts/reports.rs`.
 

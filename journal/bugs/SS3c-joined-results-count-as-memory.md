@@ -6,8 +6,10 @@
 
 **Cause.** A `join` may be repeated, so the home keeps every result until the launch ends. They are on disk, but count against the launch's share of memory (`leader/shares.rs`).
 
-**Fix.** Open. We considered leaving them out of that share, and did not build it. If an agent of the launch fails, the outcome gathers the results that were not joined, and all of them if `main` is lost. An outcome is one piece in memory, so the share is what keeps that from killing nodes. Outcomes would first have to refer to their parts.
+**Fix.** From format 16 on, a value that has been joined counts only against the disk. That was unsafe before, because the outcome of a lost `main` gathered every value in one piece. Beyond 4 MiB, its reports now refer to their values, as they do to states that were left elsewhere. The home sets those aside a few megabytes at a time, and a replica of a lost home sends them in rounds.
 
-**Test.** `wakeups:many_results`, which is expected to fail.
+Values that nobody has joined still count as memory, like unreceived messages: any failure makes them the outcome's leftovers.
 
-**Cost.** None.
+**Test.** The case `wakeups:many_results`, and `place/tests/transcripts/joined_values.rs`.
+
+**Cost.** A launch that joins values of over 512 bytes has one more number in its record.

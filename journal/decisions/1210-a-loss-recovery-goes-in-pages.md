@@ -1,0 +1,25 @@
+# 1210. A loss recovery goes in pages
+
+## The problem
+
+Each phase of a loss recovery was one record, which visited every launch of its place. What witnesses and replicas sent
+meanwhile lay in the header. So memory grew with the lost place's data, and with the launches of every other place
+([KN37](../bugs/KN37-a-loss-loads-every-outcome.md)). No brake helps against a committed record.
+
+## Options
+
+| option | result |
+|---|---|
+| Turn outcomes away when memory is short, as for disks | Rejected on paper. `results` would exit 1 after a recovery that had ended. |
+| Judge some launches early, with no new state, and the rest in the order's record | Rejected on paper. Nothing tells a launch that has been judged from one that has not been listed, so late states would have been dropped. |
+| Keep the stand-in's home `Uncounted` until the last page | Tried on paper. Judging needs the list of doubtful batches, and so does a survivor's next `receive`. Hence `Loss::Judging`, which has the list and still answers no reader. |
+| Let a walk outlast the next fence | Rejected. A report on an agent that the second loss has stranded would be judged by the first recovery's list. |
+| **A cursor in the state, and pages through the leader's check for loads** | Built. It needs no new pacing: [630](630-one-check-for-loads.md) already shares memory among the places of a node. |
+
+The three maps of salvaged things became shelves, which encode as they did. The leftovers of a batch could not, because they
+are a field of the batch. They have a map of their own, which only its keys store.
+
+## What went wrong on the way
+
+- With outcomes and states in the store, 1,200 launches with 500 kB of mail each still killed every node. The sender built all
+  mail at once, and the stand-in kept it in the batch.
