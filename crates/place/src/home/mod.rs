@@ -319,9 +319,7 @@ impl Home {
 
         self.senders.drop_group(batch.outcomes.number, batch.senders);
         self.left.drop_group(batch.outcomes.number, batch.left);
-        let leftovers =
-            self.leftovers.group(batch.outcomes.number, Default::default()).take(1).count();
-        self.leftovers.drop_group(batch.outcomes.number, leftovers as u64);
+        self.leftovers.drop_group(batch.outcomes.number, u64::from(batch.saved_bytes > 0));
         self.bytes.subtract(owner_of(name), batch.counted_bytes);
         self.saved_bytes.subtract(owner_of(name), batch.saved_bytes);
     }
