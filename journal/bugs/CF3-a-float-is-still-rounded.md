@@ -15,3 +15,5 @@ These round it as well: `values ($1, $1)` into a `numeric` and a `float8`, `coal
 **Cost.** Three round trips for most statements that store a long float in a `numeric`.
 
 **Open.** It is still rounded where the server infers no `numeric`: in a `values` subquery, `unnest` or `coalesce($1, 0)`. `float-in-values` is expected to fail. A fix for those caused DA1 to DA3, which were worse, and is undone.
+
+[Decision 1220](../decisions/1220-a-float-is-a-float8.md) has the rule that now holds, and a further attempt.

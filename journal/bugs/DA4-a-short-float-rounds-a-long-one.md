@@ -10,3 +10,5 @@ A NaN in another row of a `values` list rounds it too, and so does a list of sho
 **Test.** `changed_floats:rounded-by-a-guarded-fee` and `rounded-by-a-nan` in `tests/cases/`. The controls have no guard, and 2.5 for the NaN.
 
 **Open.** The rule that made short floats go along stored wrong values, and is undone ([decision 1171](../decisions/1171-each-use-of-a-long-float.md)). So these statements now round without the guard or the NaN too, as in release 0.4. The former controls, `guarded-fee-control` and `nan-control`, are therefore kept as the cases `rounded-by-a-fee` and `rounded-by-a-short-one`. The new controls cast each float to `numeric`.
+
+No rule can fix the sums without breaking products that release 0.4 has right ([decision 1220](../decisions/1220-a-float-is-a-float8.md)).

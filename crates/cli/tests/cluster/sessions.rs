@@ -885,7 +885,7 @@ fn a_float_keeps_its_digits_and_a_negative_timedelta_its_length() {
     from datetime import timedelta
     long = 12345678901234.56
     db.execute('insert into sums values ($1, $2, $3 * $4)', long, [long, 1.5], long, 1 / 3)
-    db.execute('update sums set one = one + $1 where one = $1', long)
+    db.execute('update sums set one = one + $1::numeric where one = $1', long)
     assert value('(select rough from sums)') == long * (1 / 3) and value('$1', long) == long
     assert type(value('1.5 * $1', long)) is float
     earlier = "((timestamptz '2024-03-31 10:00Z' + $1) at time zone 'UTC')::time::text"
@@ -923,10 +923,27 @@ fn a_long_float_changes_no_arithmetic_of_floats() {
         return list(db.query(f'update sums set {change} returning m, rough, total::text', *parameters)[0].values())
     assert after('rough = n * $1', 1 / 3) == [None, 1.0, None]
     assert after('rough = n * $1, total = $1', 1 / 3) == [None, 1.0, '0.3333333333333333']
-    assert after('rough = $1, total = total + $1', 1 / 3) == [None, 1 / 3, '0.6666666666666666']
+    assert after('rough = $1, total = total + $1::numeric', 1 / 3) == [None, 1 / 3, '0.6666666666666666']
     assert after('n = $1, m = $2', 1 / 3, 2.5)[0] == 2
     return value('(select count(*) from sums where 3 * $1 >= 1)', 1 / 3)"#;
     assert_eq!(Site::new(1, setup).result(program), 1);
+}
+
+/// A text that is cast to a float is one that the driver cannot treat in any other way.
+#[test]
+fn whatever_computes_with_a_long_float_or_compares_it_sees_a_float() {
+    let setup = "create table sums (third numeric, total numeric, whole int); insert into sums values (1 / 3.0)";
+    let program = r#"
+    def stored(expression, given):
+        [row] = db.query(f'update sums set total = {expression}, whole = {expression} returning total::text, whole', given)
+        return row
+    for form in ['floor(3.0 * $1)', '3.0 * $1', '($1) * 3.0', '3.0 * -- rate\n $1', '1.0 / $1', '$1 / third', 'third + $1', '$1 - third',
+            '(third = $1)::int', '($1 in (third, 7))::int', '(third between $1 and 1)::int', '3 * coalesce($1, third)', '3 * least(third, $1)',
+            '3 * case when false then third else $1 end', 'power($1, 0.5)', 'width_bucket($1, 0.0, 1.0, 3)', '3 * (array[$1, third])[1]']:
+        for share in 1 / 3, 0.1 + 0.2, 123456789.12345679:
+            assert stored(form, share) == stored(form.replace('$1', '$1::text::float8'), repr(share)), (form, share)
+    return [value(f'(select count(*) from sums where third = {it})', given) for it, given in [('$1', 1 / 3), ('any($1)', [1 / 3])]]"#;
+    assert_eq!(Site::new(1, setup).result(program), json!([1, 1]));
 }
 
 #[test]

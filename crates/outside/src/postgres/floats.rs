@@ -1,11 +1,12 @@
 //! Keeping the digits of a long float.
 //!
-//! The server rounds a `float8` to 15 digits on its way to a `numeric`. So **a use of a longer float is a `numeric` if the server
-//! infers one for it**, unless a column of the result would get another type. No other use or parameter changes its type, and
-//! whatever the server has not shown stays a `float8`. The server infers a type from the first use alone, so each use is asked
-//! about as a parameter of its own.
+//! **A float is a `float8`, but where the statement stores or casts the parameter itself as a `numeric`, it keeps all its digits.**
+//! The server's own cast would keep 15. Nothing that computes with a float, compares it or passes it on ever sees another type.
 //!
-//! A float from JSON can have digits that no `float8` has. It is also a `numeric` where it is only converted, as by `to_jsonb`.
+//! The server's parser shows which uses those are. It infers `numeric` for them, and it also accepts `money` there. That type can be
+//! stored or cast as a `numeric`, but cannot be compared with one, added to it or passed for it. It can only be multiplied and divided.
+//!
+//! A float from JSON can have digits that no `float8` has. It keeps those too where it is only converted, as by `to_jsonb`.
 
 use std::borrow::Cow;
 use std::collections::VecDeque;
@@ -18,6 +19,12 @@ use super::mentions::Mentions;
 use super::parameters::is_numeric;
 use super::server::Failure;
 use super::statement::PARAMETERS_MAX;
+
+/// The types to declare for a float, and for a list of them.
+type StandIn = [Type; 2];
+const OPEN: StandIn = [Type::UNKNOWN, Type::UNKNOWN];
+const MONEY: StandIn = [Type::MONEY, Type::MONEY_ARRAY];
+const OPAQUES: StandIn = [OPAQUE, Type::PG_LSN_ARRAY];
 
 #[derive(Clone, Copy)]
 struct Use<'m> {
@@ -60,7 +67,8 @@ impl<'p> Inference<'_, 'p> {
         }
         let mentions = Mentions::new(self.sql, self.parameters.len());
         let mut uses = Vec::from_iter(floats.into_iter().flat_map(|float| {
-            mentions.of(float).iter().map(move |span| Use { float, span, is_real: false })
+            let spans = mentions.of(float).iter().filter(|it| !mentions.is_beside_a_product(it));
+            spans.map(move |span| Use { float, span, is_real: false })
         }));
         let is_shared = |it: &Use| mentions.of(it.float).len() > 1;
         if self.parameters.len() + uses.iter().filter(|it| is_shared(it)).count() > PARAMETERS_MAX {
@@ -69,7 +77,10 @@ impl<'p> Inference<'_, 'p> {
         uses.sort_by_key(|it| it.span.start);
         // The largest groups come first, in case the tries run out.
         let (mut exact, mut groups) = (Vec::new(), VecDeque::from([uses]));
-        while let Some(group) = groups.pop_front().filter(|_| self.tries < TRIES_MAX) {
+        while let Some(group) = groups.pop_front()
+            && !group.is_empty()
+            && self.tries < TRIES_MAX
+        {
             if !self.settle(&mentions, &mut exact, &group).await? && group.len() > 1 {
                 groups.extend(mentions.divide(&group, |it| it.span.start));
             }
@@ -93,30 +104,28 @@ impl<'p> Inference<'_, 'p> {
         exact: &mut Vec<Use<'m>>,
         group: &[Use<'m>],
     ) -> Result<bool, Failure> {
-        let mut found = group.to_vec();
-        match self.parse_uses(mentions, exact, group, Type::UNKNOWN).await? {
+        match self.parse_uses(mentions, group, OPEN).await? {
             Ok(types) => {
                 let numerics = group.iter().zip(&types).filter(|(_, of)| is_numeric(of));
-                found = Vec::from_iter(numerics.map(|(it, _)| Use { is_real: true, ..*it }));
+                let found = Vec::from_iter(numerics.map(|(it, _)| Use { is_real: true, ..*it }));
+                if !found.is_empty() && self.parse_uses(mentions, &found, MONEY).await?.is_err() {
+                    return Ok(false);
+                }
+                exact.extend(found);
             }
-            Err(refusal)
-                if is_for_any_type(&refusal)
-                    && self.parse_uses(mentions, exact, group, OPAQUE).await?.is_ok() =>
-            {
-                found.retain(|it| self.parameters[it.float].has_more_digits_than_a_float());
+            Err(refusal) if is_for_any_type(&refusal) => {
+                let Ok(types) = self.parse_uses(mentions, group, OPAQUES).await? else {
+                    return Ok(false);
+                };
+                if types[group.len()..].iter().any(|column| OPAQUES.contains(column)) {
+                    return Ok(false);
+                }
+                let has_more = |it: &&Use| self.parameters[it.float].has_more_digits_than_a_float();
+                exact.extend(group.iter().filter(has_more));
             }
             Err(_) => return Ok(false),
         }
-        if found.is_empty() {
-            return Ok(true);
-        }
-        let more = [&exact[..], &found].concat();
-        let before = self.columns(mentions, &[]).await?;
-        let is_alike = before.is_some() && before == self.columns(mentions, &more).await?;
-        if is_alike {
-            *exact = more;
-        }
-        Ok(is_alike)
+        Ok(true)
     }
 
     /// A parameter needs no copies if all its uses are exact.
@@ -135,30 +144,22 @@ impl<'p> Inference<'_, 'p> {
         variant
     }
 
-    /// The types that the group's uses get if each is declared as `to`.
-    async fn parse_uses<'m>(
+    /// The types that the group's uses get if each is declared as `to`, and then those of the result's columns.
+    async fn parse_uses(
         &mut self,
         mentions: &Mentions<'_>,
-        exact: &[Use<'m>],
-        group: &[Use<'m>],
-        to: Type,
+        group: &[Use<'_>],
+        to: StandIn,
     ) -> Result<Parse, Failure> {
-        let mut variant = self.variant(mentions, exact);
-        let indexes = Vec::from_iter(
-            group.iter().map(|it| variant.set(*it, to.clone(), mentions.of(it.float).len() > 1)),
-        );
+        let mut variant = self.variant(mentions, &[]);
+        let indexes = Vec::from_iter(group.iter().map(|it| {
+            let is_list = self.parameters[it.float].declared_type() == Type::FLOAT8_ARRAY;
+            variant.set(*it, to[usize::from(is_list)].clone(), mentions.of(it.float).len() > 1)
+        }));
         let parse = self.parse_text(&variant.sql(mentions), &variant.types).await?;
-        Ok(parse.map(|types| Vec::from_iter(indexes.iter().map(|it| types[*it].clone()))))
-    }
-
-    /// The types of the result, unless the statement is refused.
-    async fn columns(
-        &mut self,
-        mentions: &Mentions<'_>,
-        exact: &[Use<'_>],
-    ) -> Result<Option<Vec<Type>>, Failure> {
-        let variant = self.variant(mentions, exact);
-        let types = self.parse_text(&variant.sql(mentions), &variant.types).await?.ok();
-        Ok(types.map(|it| Vec::from_iter(it.into_iter().skip(variant.types.len()))))
+        Ok(parse.map(|types| {
+            let columns = &types[variant.types.len()..];
+            indexes.iter().map(|it| &types[*it]).chain(columns).cloned().collect()
+        }))
     }
 }

@@ -5,8 +5,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use waypoint_place::outside::without_comments;
+
 pub struct Mentions<'a> {
     sql: &'a str,
+    code: String,
     /// For each parameter, the bytes that name it.
     spans: Vec<Vec<Range<usize>>>,
 }
@@ -21,11 +24,19 @@ impl<'a> Mentions<'a> {
                 own.push(start..end);
             }
         }
-        Mentions { sql, spans }
+        Mentions { sql, code: without_comments(sql), spans }
     }
 
     pub fn of(&self, index: usize) -> &[Range<usize>] {
         &self.spans[index]
+    }
+
+    /// Whether `*` or `/` stands beside the mention, with nothing between them but parentheses.
+    pub fn is_beside_a_product(&self, span: &Range<usize>) -> bool {
+        let is_between = |it: char| it.is_whitespace() || "()".contains(it);
+        let (before, after) = (&self.code[..span.start], &self.code[span.end..]);
+        before.trim_end_matches(is_between).ends_with(['*', '/'])
+            || after.trim_start_matches(is_between).starts_with(['*', '/'])
     }
 
     /// The statement with a further parameter in the place of each of those mentions.
@@ -66,6 +77,15 @@ mod tests {
         let mentions = Mentions::new("select 'é$', $1 || $2, $1, $12, $0", 2);
         assert_eq!((mentions.of(0).len(), mentions.of(1).len()), (2, 1));
         assert_eq!(mentions.set_apart([&mentions.of(0)[1]]), "select 'é$', $1 || $2, $3, $12, $0");
+    }
+
+    #[test]
+    fn no_comment_or_parenthesis_hides_a_product() {
+        let sql = "values ('--', 3 * -- é\n ($1), $1 /* a */ / 2, 3 operator(pg_catalog.*) $1, /* b */ $1, $1::numeric * 2)";
+        let mentions = Mentions::new(sql, 1);
+        let found =
+            Vec::from_iter(mentions.of(0).iter().map(|it| mentions.is_beside_a_product(it)));
+        assert_eq!(found, [true, true, true, false, false]);
     }
 
     #[test]

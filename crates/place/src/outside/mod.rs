@@ -24,7 +24,7 @@ pub use self::receipt::{Divergence, Receipt, Slot, SlotRow, aborts, sql_error};
 pub use self::response::{ResponseHead, status_of};
 pub(crate) use self::response::{is_to_a_repeat, mark_as_to_a_repeat};
 pub(crate) use self::sql::{NO_BARE_JSON, takes_bare_json};
-pub use self::sql::{may_outlast_a_reset, schema_refusal};
+pub use self::sql::{may_outlast_a_reset, schema_refusal, without_comments};
 
 /// Of a request, and of its answer. Each is stored in a record.
 pub const BYTES_MAX: usize = 16 << 20;

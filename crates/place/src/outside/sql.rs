@@ -91,16 +91,34 @@ fn is_plain(tokens: &[&str]) -> bool {
 }
 
 /// The words, dots, strings and quoted names, without the comments and the other punctuation.
-fn tokens(mut sql: &str) -> Vec<&str> {
+fn tokens(sql: &str) -> Vec<&str> {
+    Vec::from_iter(pieces(sql).filter_map(|(piece, is_token)| is_token.then_some(piece)))
+}
+
+/// The statement with a space for each byte of a comment.
+pub fn without_comments(sql: &str) -> String {
+    let mut code = String::with_capacity(sql.len());
+    for (piece, _) in pieces(sql) {
+        match piece.starts_with("--") || piece.starts_with("/*") {
+            true => code.extend(std::iter::repeat_n(' ', piece.len())),
+            false => code += piece,
+        }
+    }
+    code
+}
+
+/// The whole text in pieces, each with whether it is one of the [`tokens`].
+fn pieces(mut sql: &str) -> impl Iterator<Item = (&str, bool)> {
     let is_in_word = |it: char| it.is_ascii_alphanumeric() || it == '_' || !it.is_ascii();
-    let (mut tokens, mut previous) = (Vec::new(), "");
-    while let Some(first) = sql.chars().next() {
+    let mut previous = "";
+    std::iter::from_fn(move || {
+        let first = sql.chars().next()?;
         let through =
             |end: &str, from: usize| sql[from..].find(end).map(|at| from + at + end.len());
         let (length, is_kept) = match first {
             '-' if sql.starts_with("--") => (sql.find(['\n', '\r']), false),
             '/' if sql.starts_with("/*") => (comment_length(sql), false),
-            '\'' if previous == "e" => (escaped_string_length(sql), true),
+            '\'' if previous.eq_ignore_ascii_case("e") => (escaped_string_length(sql), true),
             '\'' | '"' => (through(&sql[..1], 1), true),
             '$' => match sql[1..].find(|it| !is_in_word(it)).and_then(|at| sql.get(..at + 2)) {
                 Some(tag) if tag.ends_with('$') => (through(tag, tag.len()), true),
@@ -110,9 +128,8 @@ fn tokens(mut sql: &str) -> Vec<&str> {
             _ => (Some(1), first == '.'),
         };
         (previous, sql) = sql.split_at(length.unwrap_or(sql.len()));
-        tokens.extend(is_kept.then_some(previous));
-    }
-    tokens
+        Some((previous, is_kept))
+    })
 }
 
 /// Comments nest.
