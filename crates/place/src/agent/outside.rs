@@ -54,7 +54,7 @@ pub enum Deadline {
 
 impl Timing {
     /// Two values of `not_before` that have always passed, so that any release can store them. Each marks a call that
-    /// `--ask-again` makes again after a response. With the second, that response is known to have been to a repeat.
+    /// `--ask-again` makes again after a response that may have been to a repeat. With the second, it is known to have been.
     pub const AFTER_A_RESPONSE: Timestamp = Timestamp(0);
     pub const AFTER_A_LOST_ANSWER: Timestamp = Timestamp(1);
 }

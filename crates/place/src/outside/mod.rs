@@ -21,6 +21,7 @@ pub use self::http::is_about_the_connection;
 pub(crate) use self::lapse::Lapse;
 pub(crate) use self::receipt::{BlockStart, input_bytes};
 pub use self::receipt::{Divergence, Receipt, Slot, SlotRow, aborts, sql_error};
+pub(crate) use self::response::Precedent;
 pub use self::response::{ResponseHead, status_of};
 pub(crate) use self::response::{is_to_a_repeat, mark_as_to_a_repeat};
 pub(crate) use self::sql::{NO_BARE_JSON, takes_bare_json};

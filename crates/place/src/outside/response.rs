@@ -27,15 +27,25 @@ pub fn status_of(answer: &Answer) -> Option<u16> {
     str::from_utf8(bytes.get(1..4)?).ok()?.parse().ok()
 }
 
-/// Ends the head with a space, which no reader of JSON minds. It says that an earlier attempt may have had its effect.
-pub fn mark_as_to_a_repeat(response: &[u8]) -> Bytes {
-    let (head, rest) = response.split_at(head_of(response).len());
-    [head, b" ", rest].concat().into()
+/// What came before a response, under its call's key. It ends the head, as white space that no reader of JSON minds.
+/// No response from release 0.4 or before has one.
+#[derive(Clone, Copy, PartialEq)]
+#[repr(u8)]
+pub enum Precedent {
+    NoEffect = b'\t',
+    LostAnswer = b' ',
 }
 
-/// No response from release 0.4 or before has the mark.
-pub fn is_to_a_repeat(response: &[u8]) -> bool {
-    head_of(response).ends_with(b" ")
+impl Precedent {
+    pub fn add_to(self, response: &[u8]) -> Bytes {
+        let (head, rest) = response.split_at(head_of(response).len());
+        [head, &[self as u8], rest].concat().into()
+    }
+
+    pub fn of(response: &[u8]) -> Option<Precedent> {
+        let all = [Precedent::NoEffect, Precedent::LostAnswer];
+        all.into_iter().find(|it| head_of(response).ends_with(&[*it as u8]))
+    }
 }
 
 fn head_of(response: &[u8]) -> &[u8] {

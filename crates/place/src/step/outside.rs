@@ -52,10 +52,12 @@ impl Run<'_> {
         let again = self.meters.again.take();
         let keeps_its_key = again.is_some() && matches!(request, OutsideRequest::Http(_));
         let mut earlier_response = again.and_then(|it| it.earlier_response);
-        let not_before = earlier_response.as_ref().map(|it| match outside::is_to_a_repeat(it) {
-            true => Timing::AFTER_A_LOST_ANSWER,
-            false => Timing::AFTER_A_RESPONSE,
-        });
+        let not_before =
+            earlier_response.as_ref().and_then(|it| match outside::Precedent::of(it) {
+                Some(outside::Precedent::NoEffect) => None,
+                Some(outside::Precedent::LostAnswer) => Some(Timing::AFTER_A_LOST_ANSWER),
+                None => Some(Timing::AFTER_A_RESPONSE),
+            });
         if deadline_seconds.is_some() {
             self.require_upgrade("`deadline=`")?;
         }

@@ -115,6 +115,19 @@ fn a_call_that_is_made_again_after_a_lost_answer_never_times_out() {
 }
 
 #[test]
+fn a_call_that_is_made_again_after_a_plain_refusal_can_time_out() {
+    for place in ["a", "b"] {
+        let mut world = insisting(keyed(&[]), place, "post('/', deadline=20)");
+        answer(&mut world, response(429, 0));
+        world.bind(keyed(&[429]));
+        ask_again(&mut world, 1);
+        answer(&mut world, response(429, 60));
+        world.pass(30.0);
+        assert_eq!(held_for(&mut world), "TimeoutError");
+    }
+}
+
+#[test]
 fn a_post_that_may_have_had_an_effect_is_never_made_again() {
     for ending in [response(200, 0), AttemptResult::Unanswered("reset".into())] {
         let mut world = insisting(service(None, &[429]), "a", "post('/')");

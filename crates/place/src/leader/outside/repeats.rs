@@ -10,9 +10,7 @@ use waypoint_machine::Answer;
 
 use crate::ids::Moment;
 use crate::leader::Leader;
-use crate::outside::{
-    Attempt, CallId, Manners, ResponseHead, in_doubt, mark_as_to_a_repeat, status_of,
-};
+use crate::outside::{Attempt, CallId, Manners, Precedent, ResponseHead, in_doubt, status_of};
 
 const CONFLICT: u16 = 409;
 /// However long a service asks for, a new binding or an unbinding is noticed within this time.
@@ -31,11 +29,11 @@ fn inconclusive(answer: &Answer) -> Option<ResponseHead> {
     ResponseHead::of(answer).filter(|it| matches!(it.status, 401 | 408 | CONFLICT | 429 | 500..))
 }
 
-/// `--ask-again` may make the call again for such a status, and must then know that it is not clean.
-fn marked(answer: Answer) -> Answer {
+/// `--ask-again` may make the call again for such a status, and must then know whether it is clean.
+fn marked(answer: Answer, precedent: Precedent) -> Answer {
     let is_retriable = status_of(&answer).is_some_and(|it| Manners::RETRIABLE.contains(&it));
     match answer {
-        Answer::Bytes(response) if is_retriable => Answer::Bytes(mark_as_to_a_repeat(&response)),
+        Answer::Bytes(response) if is_retriable => Answer::Bytes(precedent.add_to(&response)),
         other => other,
     }
 }
@@ -53,10 +51,14 @@ impl Leader {
         let (name, identity) = (&pending.call.resource, tracked.identity);
         // After a restore, any other request is new to its service too.
         let is_keyed = pending.has_left || pending.mark.is_some_and(Attempt::may_be_repeated);
-        if self.is_clean(id) || !is_keyed {
+        if self.is_clean(id) {
+            return Some(marked(answer, Precedent::NoEffect));
+        } else if !is_keyed {
             return Some(answer);
         }
-        let Some(head) = inconclusive(&answer) else { return Some(marked(answer)) };
+        let Some(head) = inconclusive(&answer) else {
+            return Some(marked(answer, Precedent::LostAnswer));
+        };
         let (status, asked) = (head.status, head.pause(self.clock.time_of_day()));
         let why = |status| format!("an attempt had no answer, and its repeats get {status}");
         let Some(bound) = self.bound(name, identity) else {
@@ -69,7 +71,7 @@ impl Leader {
             // Nothing is at work for so long, so a conflict is what the first attempt was answered with.
             return Some(match streak.refusal {
                 Some(status) => in_doubt(name, &why(status)),
-                None => marked(answer),
+                None => marked(answer, Precedent::LostAnswer),
             });
         }
         self.unmark(id, true);
