@@ -244,7 +244,9 @@ fn bound_headers(binding: &Binding, url: &Uri) -> Result<HeaderMap, String> {
     let (user, host) =
         authority.rsplit_once('@').map_or((None, authority), |(it, host)| (Some(it), host));
     let basic = user.map(|it| {
-        format!("Basic {}", BASE64_STANDARD.encode(Vec::from_iter(percent_decode_str(it))))
+        let mut login = Vec::from_iter(percent_decode_str(it));
+        login.extend((!login.contains(&b':')).then_some(b':'));
+        format!("Basic {}", BASE64_STANDARD.encode(login))
     });
     let of_url = [(HOST, Some(host.to_owned())), (AUTHORIZATION, basic)];
     let of_url =
@@ -308,6 +310,20 @@ mod tests {
         let request = HttpRequest { method, target, headers, body, timeout_seconds: Some(1.0) };
         assert!(service.call(&request, 0, true, &Consent::default(), &|| true).await.is_err());
         assert_eq!(listener.accept().await.unwrap().0.read(&mut [0]).await.unwrap(), 0);
+    }
+
+    #[test]
+    fn a_login_without_a_password_has_its_colon() {
+        for (user, login) in
+            [("token", "token:"), ("a:", "a:"), ("a:b%40", "a:b@"), ("a%3Ab", "a:b")]
+        {
+            let service =
+                Service::new(&Binding::new(Kind::Http, format!("http://{user}@h"))).unwrap();
+            assert_eq!(
+                service.headers[AUTHORIZATION],
+                format!("Basic {}", BASE64_STANDARD.encode(login))
+            );
+        }
     }
 
     #[test]
