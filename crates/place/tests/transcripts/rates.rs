@@ -1,5 +1,7 @@
 //! A binding's `rate` and `retry_on`. The test plays the host.
 
+use std::sync::Arc;
+
 use serde_json::json;
 use waypoint_machine::Answer;
 use waypoint_place::outside::{AttemptResult, Binding, Kind, Manners};
@@ -98,20 +100,28 @@ fn a_status_is_judged_by_the_binding_under_which_its_request_left() {
 }
 
 /// 200 agents call again and again. Returns how many calls are answered in the last 10 of 20 seconds.
-fn answers_under_overload(call: &str) -> usize {
+fn answers_under_overload(call: &str, batches: usize) -> usize {
     const TICKS_A_SECOND: usize = 50;
     let source = format!(
         "def ask():
     while True:
         try: rebind('r').{call}
         except Exception: pass
-def main(): [it.join() for it in [spawn(ask) for _ in range(200)]]"
+def main(): travel('a'); [it.join() for it in [spawn(ask) for _ in range({})]]",
+        200 / batches
     );
-    let mut world = calling(service(Some(20), &[]), &source);
+    let mut world = World::new();
+    world.bind(service(Some(20), &[]));
+    let mut launch = world.new_launch(Limits::default(), &source, "[]");
+    for batch in 0..batches {
+        Arc::make_mut(&mut launch.terms).launch.batch = batch.to_string().into();
+        world.tell(HOME, Command::Launch(launch.clone()));
+    }
     let (mut sent, mut answers) = (std::collections::VecDeque::new(), 0);
     for tick in 0..20 * TICKS_A_SECOND {
         world.pass(1.0 / TICKS_A_SECOND as f64);
         for exchange in Vec::from_iter(world.exchanges.drain(..)) {
+            world.get_ready(&exchange);
             _ = exchange.consent.claim();
             sent.push_back((tick + TICKS_A_SECOND * 3 / 10, exchange));
         }
@@ -130,11 +140,25 @@ def main(): [it.join() for it in [spawn(ask) for _ in range(200)]]"
 
 #[test]
 fn deadlines_waste_few_turns_under_overload() {
-    let without = answers_under_overload("post('/')");
+    let without = answers_under_overload("post('/')", 1);
     for call in ["post('/', deadline=2)", "get('/', deadline=2)", "post('/', deadline=0.5)"] {
-        let with = answers_under_overload(call);
-        assert!(without > 100 && 2 * with >= without, "{call}: {with} and {without}");
+        for batches in [1, 200] {
+            let with = answers_under_overload(call, batches);
+            assert!(
+                without > 100 && 2 * with >= without,
+                "{call}, {batches}: {with} and {without}"
+            );
+        }
     }
+}
+
+/// This is expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "most turns are wasted")]
+fn short_deadlines_waste_few_turns_if_each_batch_has_a_few_calls() {
+    let [with, without] =
+        ["post('/', deadline=0.5)", "post('/')"].map(|it| answers_under_overload(it, 50));
+    assert!(2 * with >= without, "most turns are wasted");
 }
 
 #[test]
@@ -167,4 +191,18 @@ def main():
         }
         assert_eq!(result(&world.finish()), json!([6, 6, 6]), "{slow}");
     }
+}
+
+/// This is expected to fail: see docs/known-issues.md.
+#[test]
+#[should_panic(expected = "it may notice them all at once")]
+fn a_service_that_is_slow_to_notice_requests_counts_no_more_than_its_rate() {
+    let source =
+        "def main(): [it.join() for it in [spawn(rebind('r').get, '/') for _ in range(20)]]";
+    let (mut world, mut unanswered) = (calling(service(Some(3), &[]), source), 0);
+    for _ in 0..50 {
+        world.pass(0.1);
+        unanswered += world.exchanges.drain(..).filter(|it| it.consent.claim()).count();
+    }
+    assert!(unanswered <= 3, "it may notice them all at once");
 }

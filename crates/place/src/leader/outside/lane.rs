@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::queue::CallQueue;
 use super::slots::Slots;
-use crate::ids::{Moment, Name, Timestamp};
+use crate::ids::{LaunchKey, Moment, Name, Timestamp};
 use crate::outside::{Binding, Bound, CallId, Kind};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(25);
@@ -84,7 +84,8 @@ impl Lane {
     }
 
     /// Notes that a call has ended. Those that time out during an outage would otherwise fill the queue.
-    pub fn note_ended(&mut self, is_pending: impl Fn(&CallId) -> bool) {
+    pub fn note_ended(&mut self, launch: &LaunchKey, is_pending: impl Fn(&CallId) -> bool) {
+        self.queue.note_ended(launch);
         self.calls -= 1;
         self.trouble.take_if(|_| self.calls == 0);
         if self.queue.len() as u64 > 2 * self.calls {

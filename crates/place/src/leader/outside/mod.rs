@@ -40,7 +40,7 @@ use std::sync::Arc;
 use waypoint_machine::OutsideRequest;
 
 use self::lane::Lane;
-use self::queue::Group;
+use self::queue::Groups;
 use self::rate::{NEW_LEADERS_WAIT, Turns};
 use super::Leader;
 use super::draft::Held;
@@ -88,7 +88,7 @@ struct OwnAttempt {
     identity: u128,
     consent: Arc<Consent>,
     began: Moment,
-    group: Option<Group>,
+    groups: Option<Groups>,
     /// Whether it has taken a turn of a rate, and no later leader would know of it.
     has_hidden_turn: bool,
 }
@@ -96,8 +96,8 @@ struct OwnAttempt {
 struct Tracked {
     identity: u128,
     stage: Stage,
-    /// That with which it was last queued.
-    group: Option<Group>,
+    /// Those with which it was last queued.
+    groups: Option<Groups>,
     failures: u32,
     withheld: Option<repeats::Streak>,
 }
@@ -282,12 +282,13 @@ impl Leader {
             let lane =
                 self.dispatcher.lanes.entry(identity).or_insert_with(|| Lane::new(name.clone()));
             lane.calls += 1;
+            lane.queue.note_new(&pending.call.launch);
             self.dispatcher.calls.insert(
                 id,
                 Tracked {
                     identity,
                     stage: Stage::Queued,
-                    group: None,
+                    groups: None,
                     failures: 0,
                     withheld: None,
                 },
@@ -331,19 +332,20 @@ impl Leader {
         let (launch, due) = (call.launch.clone(), call.due());
         self.dispatcher.set_stage(id, Stage::Queued);
         let lane = self.dispatcher.lane(self.dispatcher.calls[&id].identity);
-        let group = lane.queue.push(self.clock.now(), &launch, id, due);
-        self.dispatcher.calls.entry(id).and_modify(|it| it.group = group);
+        let groups = lane.queue.push(self.clock.now(), &launch, id, due);
+        self.dispatcher.calls.entry(id).and_modify(|it| it.groups = groups);
     }
 
     fn end_call(&mut self, id: CallId, wakeup: Wakeup) {
         self.dispatcher.set_stage(id, Stage::Queued);
         let tracked = self.dispatcher.calls.remove(&id).expect("it has just been given a stage");
-        if let Some(due) = self.pending(id).call.due() {
+        let call = self.pending(id).call.clone();
+        if let Some(due) = call.due() {
             self.dispatcher.deadlines.remove(&(due, id));
         }
         let Dispatcher { lanes, calls, .. } = &mut self.dispatcher;
         let lane = lanes.get_mut(&tracked.identity).expect("a lane outlasts its calls");
-        lane.note_ended(|id| calls.contains_key(id));
+        lane.note_ended(&call.launch, |id| calls.contains_key(id));
         self.draft.change(Change::Clock(self.clock.now()));
         self.change_outside(OutsideChange::Answer(id, wakeup));
     }
@@ -446,7 +448,7 @@ impl Leader {
             identity: bound.identity,
             consent: consent.clone(),
             began: now,
-            group: call.and_then(|id| dispatcher.calls[&id].group),
+            groups: call.and_then(|id| dispatcher.calls[&id].groups),
             has_hidden_turn,
         };
         dispatcher.under_way.insert(attempt, own);

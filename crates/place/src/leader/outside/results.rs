@@ -101,16 +101,16 @@ impl Leader {
         result: &AttemptResult,
     ) {
         use AttemptResult::*;
-        let OwnAttempt { identity, consent, began, group, .. } = own;
+        let OwnAttempt { identity, consent, began, groups, .. } = own;
         let name = &self.dispatcher.lanes[&identity].name;
         self.dispatcher.turns.get_mut(name).into_iter().for_each(|it| it.close(now, attempt));
         let lane = self.dispatcher.lane(identity);
         lane.attempts -= 1;
         let is_withdrawn = attempt.call.is_some() && consent.is_withdrawn();
-        if let Some(group) = group
+        if let Some(groups) = groups
             && (is_withdrawn || matches!(result, Answered(_) | Ended(_)))
         {
-            lane.queue.note_time(group, now.since(began), is_withdrawn);
+            lane.queue.note_time(groups, now.since(began), is_withdrawn);
         }
         match result {
             UnderWay | InTransit | Answered(_) | Declined(_) | Ended(_) => lane.note_answer(),
