@@ -16,6 +16,7 @@ use std::time::Duration;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
+use futures_util::FutureExt;
 use http_body_util::Full;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::header::{
@@ -66,6 +67,15 @@ pub struct Service {
     room: Room,
 }
 
+/// When a request may leave.
+pub struct Terms<'a> {
+    pub has_effect: bool,
+    /// Otherwise it needs an idle connection.
+    pub may_connect: bool,
+    pub consent: &'a Consent,
+    pub was_paused: &'a (dyn Fn() -> bool + Sync),
+}
+
 impl Service {
     pub fn new(binding: &Binding) -> Result<Service, String> {
         let malformed = || "`http` must be a URL that begins with http:// or https://".to_owned();
@@ -112,9 +122,7 @@ impl Service {
         &self,
         request: &HttpRequest,
         idempotency_key: u128,
-        has_effect: bool,
-        consent: &Consent,
-        was_paused: &(dyn Fn() -> bool + Sync),
+        Terms { has_effect, may_connect, consent, was_paused }: Terms<'_>,
     ) -> Result<AttemptResult, String> {
         let body_bytes = request.body.len();
         let limit = request.timeout_seconds.map_or(self.timeout, Duration::from_secs_f64);
@@ -124,7 +132,22 @@ impl Service {
         };
         let _permit = self.pool.permit().await;
         let idle_time_max = if has_effect { IDLE_TIME_FOR_EFFECTS_MAX } else { IDLE_TIME_MAX };
-        let (mut sender, socket) = connect_in_time(self.reuse_or_connect(idle_time_max)).await?;
+        let (mut connection, idle_since) =
+            match connect_in_time(self.reuse(idle_time_max).map(Ok)).await? {
+                Some(idle) => {
+                    consent.note_reused_connection();
+                    idle
+                }
+                None if may_connect => (connect_in_time(self.connect()).await?, Instant::now()),
+                None => return Ok(AttemptResult::Reachable),
+            };
+        consent.await_mark().await;
+        // The service may be about to close it, if the mark was slow to come.
+        if may_connect && idle_since.elapsed() >= idle_time_max {
+            drop(connection);
+            connection = connect_in_time(self.connect()).await?;
+        }
+        let (mut sender, socket) = connection;
         if was_paused() {
             return Err("its node was paused, and may have a successor".to_owned());
         }
@@ -195,13 +218,14 @@ impl Service {
         Ok(built)
     }
 
-    async fn reuse_or_connect(&self, idle_time_max: Duration) -> Result<Connection, String> {
+    /// An idle connection, and since when it has been that.
+    async fn reuse(&self, idle_time_max: Duration) -> Option<(Connection, Instant)> {
         while let Some((mut connection, idle_time)) = self.pool.take() {
             if idle_time < idle_time_max && connection.0.ready().await.is_ok() {
-                return Ok(connection);
+                return Some((connection, Instant::now() - idle_time));
             }
         }
-        self.connect().await
+        None
     }
 
     async fn connect(&self) -> Result<Connection, String> {
@@ -308,7 +332,9 @@ mod tests {
         let service = Service::new(&Binding::new(Kind::Http, url)).unwrap();
         let (method, target, headers, body) = ("POST".into(), "/".into(), Vec::new(), Bytes::new());
         let request = HttpRequest { method, target, headers, body, timeout_seconds: Some(1.0) };
-        assert!(service.call(&request, 0, true, &Consent::default(), &|| true).await.is_err());
+        let (consent, was_paused) = (&Consent::default(), &|| true);
+        let terms = Terms { has_effect: true, may_connect: true, consent, was_paused };
+        assert!(service.call(&request, 0, terms).await.is_err());
         assert_eq!(listener.accept().await.unwrap().0.read(&mut [0]).await.unwrap(), 0);
     }
 

@@ -27,8 +27,8 @@ use waypoint_place::outside::{AttemptResult, Binding, Kind};
 use waypoint_place::{Exchange, Task};
 
 pub use crate::advance::Advance;
-use crate::http::Service;
 pub use crate::http::collector::Collector;
+use crate::http::{Service, Terms};
 use crate::postgres::{Database, Fence, Warrant};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -96,8 +96,11 @@ impl Drivers {
                 service.probe().await.map(|()| AttemptResult::Reachable)
             }
             (Driver::Http(service), Task::Http { request, idempotency_key }) => {
-                let Exchange { is_marked, consent, .. } = exchange;
-                service.call(request, *idempotency_key, *is_marked, consent, was_paused).await
+                let (has_effect, may_connect) =
+                    (exchange.is_marked, !exchange.expects_connection());
+                let terms =
+                    Terms { has_effect, may_connect, consent: &exchange.consent, was_paused };
+                service.call(request, *idempotency_key, terms).await
             }
             (
                 Driver::Postgres(database),

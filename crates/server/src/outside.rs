@@ -98,7 +98,12 @@ impl Exchanges {
         let given_at = uptime();
         runtime.spawn(async move {
             let mut work = pin!(async {
-                report(&node, &exchange, this.attempt(&exchange, given_at).await).await
+                let result = tokio::select! {
+                    biased;
+                    result = this.attempt(&exchange, given_at) => result,
+                    never = ask_for_mark(&node, &exchange) => never,
+                };
+                report(&node, &exchange, result).await
             });
             while marked.is_some() {
                 let beat = async {
@@ -153,6 +158,12 @@ fn advance(backstop: &dyn Backstop, rehearsal: &mut Rehearsal) -> Cue {
         }
     }
     backstop.run(&launch, unmetered, || rehearsal.advance())
+}
+
+async fn ask_for_mark<Never>(node: &NodeHandle, exchange: &Exchange) -> Never {
+    exchange.consent.wish_for_mark().await;
+    report(node, exchange, AttemptResult::Ready).await;
+    std::future::pending().await
 }
 
 async fn report(node: &NodeHandle, exchange: &Exchange, result: AttemptResult) {

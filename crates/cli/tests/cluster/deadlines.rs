@@ -238,3 +238,35 @@ fn stuck_says_why_a_call_at_another_place_waits() {
         cluster.run(&["stuck", "--older-than=0"], "").stdout.contains("answers 429")
     });
 }
+
+#[test]
+fn a_request_whose_node_dies_while_it_connects_is_not_in_doubt() {
+    let (mut cluster, silent) = (Cluster::start(3, 2), TcpListener::bind("127.0.0.1:0").unwrap());
+    let line =
+        json!({"place": "depot-0", "http": format!("https://{}", silent.local_addr().unwrap())});
+    cluster.run(&["resource", "bind", "carrier", "--no-check"], &line.to_string()).succeeds();
+    let source =
+        "from waypoint import rebind\ndef main(_): return rebind('carrier').post('/').status";
+    let leader = first_leader(&cluster);
+    cluster.launch(source, "b", &launches(1, "depot-0"));
+    let _handshake = silent.accept().unwrap();
+    cluster.kill_nodes([leader]);
+    let (url, record) = start_service(|_| 201);
+    bind(&cluster, &url, json!({})).succeeds();
+    assert_eq!((cluster.results("b"), record.lock().unwrap().len()), (vec![json!(201)], 1));
+}
+
+#[test]
+fn a_block_times_out_although_its_node_has_died_and_its_database_is_out_of_reach() {
+    let mut site = Site::new(3, "");
+    let program = "
+    try:
+        with db.transaction(deadline=20): db.execute('select pg_sleep(3600)')
+    except TimeoutError: return 'timed out'";
+    site.launch("b", program);
+    let sleepers = "select count(*) from pg_stat_activity where wait_event = 'PgSleep'";
+    wait_until("it runs", || sql(&site.postgres, sleepers) != 0);
+    sql(&site.postgres, "alter role postgres nologin");
+    site.cluster.kill_nodes([first_leader(&site.cluster)]);
+    assert_eq!(site.cluster.results("b"), ["timed out"]);
+}

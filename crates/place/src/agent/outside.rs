@@ -128,4 +128,9 @@ impl Call {
     pub fn needs_marks(&self) -> bool {
         matches!(&self.request, OutsideRequest::Http(it) if it.method != "GET")
     }
+
+    /// Whether it is on a database, and its deadline must not wait for a fence unless a commit may have been sent.
+    pub fn is_timed_transaction(&self) -> bool {
+        !matches!(self.request, OutsideRequest::Http(_)) && self.timing.deadline.is_some()
+    }
 }

@@ -3,6 +3,9 @@
 //! The host *claims* the leader's consent just before the one act that it cannot undo: sending a request, or a commit. The
 //! leader may *withdraw* it at any time. Whichever comes first wins, and both know at once which it was.
 //!
+//! Some attempts may be claimed only once a record *marks* their call, so that a later leader knows of them. The host asks for
+//! that when it is ready to act, and the leader allows the claim when the record has committed.
+//!
 //! A request is *in transit* from its claim until the service has acknowledged all its bytes. That may take long, and the leader
 //! may *cut it off* meanwhile. The host then resets its connection.
 
@@ -19,29 +22,68 @@ struct Standing {
     is_unwanted: bool,
     is_in_transit: bool,
     is_cut_off: bool,
-    waiter: Option<Waker>,
+    lacks_mark: bool,
+    is_ready: bool,
+    has_reused_connection: bool,
+    waiters: Vec<Waker>,
 }
 
 impl Standing {
     fn is_withdrawn(&self) -> bool {
         self.is_unwanted && !self.is_claimed
     }
+
+    fn claim(&mut self) -> bool {
+        self.is_claimed |= !self.is_unwanted && !self.lacks_mark;
+        self.is_claimed
+    }
 }
 
 impl Consent {
+    pub(crate) fn new(lacks_mark: bool) -> Consent {
+        Consent(Mutex::new(Standing { lacks_mark, ..Standing::default() }))
+    }
+
+    pub fn lacks_mark(&self) -> bool {
+        self.0.lock().lacks_mark
+    }
+
+    /// It comes before a claim, and ends once the call has any mark that it needs, or the attempt is withdrawn.
+    pub async fn await_mark(&self) {
+        self.update(|it| it.is_ready = true);
+        self.until(|it| !it.lacks_mark || it.is_unwanted).await
+    }
+
+    /// Ends once the host is to report [`AttemptResult::Ready`](crate::outside::AttemptResult::Ready).
+    pub async fn wish_for_mark(&self) {
+        self.until(|it| it.is_ready && it.lacks_mark).await
+    }
+
+    pub(crate) fn note_mark(&self) {
+        self.update(|it| it.lacks_mark = false);
+    }
+
+    /// The service keeps its connections open, so an answer will leave one for the next request.
+    pub fn note_reused_connection(&self) {
+        self.0.lock().has_reused_connection = true;
+    }
+
+    pub(crate) fn has_reused_connection(&self) -> bool {
+        self.0.lock().has_reused_connection
+    }
+
     /// Whether the request or the commit may be sent.
     #[must_use]
     pub fn claim(&self) -> bool {
-        !self.update(|it| it.is_claimed |= !it.is_unwanted)
+        self.0.lock().claim()
     }
 
     /// The same for a request, which is then in transit until [`Consent::end_transit`].
     #[must_use]
     pub fn claim_for_transit(&self) -> bool {
-        !self.update(|it| {
-            it.is_claimed |= !it.is_unwanted;
-            it.is_in_transit = it.is_claimed;
-        })
+        let mut standing = self.0.lock();
+        standing.is_in_transit = standing.claim();
+        standing.is_in_transit
     }
 
     /// No more of the request will reach the service.
@@ -51,6 +93,7 @@ impl Consent {
 
     /// Claims it, or never ends. It is for a host that also waits for [`Consent::withdrawal`].
     pub async fn obtain(&self) {
+        self.await_mark().await;
         if !self.claim() {
             std::future::pending().await
         }
@@ -94,12 +137,21 @@ impl Consent {
         self.0.lock().is_withdrawn()
     }
 
-    /// Ends once the host should drop the attempt. Only one task may wait for that.
+    /// Ends once the host should drop the attempt.
     pub async fn withdrawal(&self) {
+        self.until(Standing::is_withdrawn).await
+    }
+
+    async fn until(&self, holds: impl Fn(&Standing) -> bool) {
         std::future::poll_fn(|context| {
             let mut standing = self.0.lock();
-            standing.waiter = Some(context.waker().clone());
-            if standing.is_withdrawn() { Poll::Ready(()) } else { Poll::Pending }
+            if holds(&standing) {
+                return Poll::Ready(());
+            }
+            if !standing.waiters.iter().any(|it| it.will_wake(context.waker())) {
+                standing.waiters.push(context.waker().clone());
+            }
+            Poll::Pending
         })
         .await
     }
@@ -108,10 +160,10 @@ impl Consent {
     fn update(&self, change: impl FnOnce(&mut Standing)) -> bool {
         let mut standing = self.0.lock();
         change(&mut standing);
-        let is_withdrawn = standing.is_withdrawn();
-        let waiter = standing.waiter.take_if(|_| is_withdrawn);
+        let (is_withdrawn, waiters) =
+            (standing.is_withdrawn(), std::mem::take(&mut standing.waiters));
         drop(standing);
-        waiter.into_iter().for_each(Waker::wake);
+        waiters.into_iter().for_each(Waker::wake);
         is_withdrawn
     }
 }

@@ -21,10 +21,10 @@ pub struct Exchange {
     pub resource: Name,
     pub binding: Arc<Binding>,
     pub task: Task,
-    /// Whether a later leader would wait for its result. If so, the host should report
+    /// Whether a later leader may wait for its result. If so, the host should report
     /// [`AttemptResult::UnderWay`] at each [`Exchange::REPORT_INTERVAL`].
     pub is_marked: bool,
-    /// The host must claim it before it sends a request or a commit. It reports an attempt that is withdrawn as
+    /// The host must claim it before it sends a request or a commit, and must pass on its wish for a mark. It reports an attempt that is withdrawn as
     /// [`AttemptResult::withdrawn`].
     pub consent: Arc<Consent>,
     pub(crate) attempt: Attempt,
@@ -64,6 +64,12 @@ pub enum Task {
 
 impl Exchange {
     pub const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+    /// Whether its call is already marked, because the leader expects an idle connection. A host that has none must not
+    /// wait for a new one, but report [`AttemptResult::Reachable`].
+    pub fn expects_connection(&self) -> bool {
+        self.is_marked && !self.consent.lacks_mark() && self.version >= VERSION_16
+    }
 
     pub fn report(&self, result: AttemptResult) -> Command {
         let is_in_transit = self.consent.is_in_transit() && self.version >= VERSION_16;

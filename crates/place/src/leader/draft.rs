@@ -65,6 +65,8 @@ pub enum Held {
     /// No output, but the time at which a tenant made the record heavy.
     Rest(Tenant, Moment),
     Exchange(Box<crate::host::exchange::Exchange>),
+    /// No output, but that of an attempt whose call the record marks.
+    Consent(std::sync::Arc<crate::host::consent::Consent>),
 }
 
 #[derive(Default)]

@@ -23,7 +23,6 @@ pub(crate) use self::receipt::{BlockStart, input_bytes};
 pub use self::receipt::{Divergence, Receipt, Slot, SlotRow, aborts, sql_error};
 pub(crate) use self::response::Precedent;
 pub use self::response::{ResponseHead, status_of};
-pub(crate) use self::response::{is_to_a_repeat, mark_as_to_a_repeat};
 pub(crate) use self::sql::{NO_BARE_JSON, takes_bare_json};
 pub use self::sql::{may_outlast_a_reset, schema_refusal, without_comments};
 
@@ -61,7 +60,7 @@ pub enum AttemptResult {
     /// It has not ended yet.
     UnderWay,
     Answered(Answer),
-    /// A probe has connected.
+    /// A probe has connected. Or a request has not left, for lack of [an idle connection](crate::Exchange::expects_connection).
     Reachable,
     /// No connection could be made, so the request has certainly not left.
     Unreachable(String),
@@ -77,6 +76,8 @@ pub enum AttemptResult {
     Declined(ResponseHead),
     /// It has not ended yet, and the service may still be sent more of its request. It needs format 16.
     InTransit,
+    /// Its request or its commit can be sent as soon as its call is marked. It needs format 16.
+    Ready,
 }
 
 impl AttemptResult {
@@ -85,7 +86,7 @@ impl AttemptResult {
     }
 
     pub(crate) fn is_final(&self) -> bool {
-        !matches!(self, AttemptResult::UnderWay | AttemptResult::InTransit)
+        !matches!(self, AttemptResult::UnderWay | AttemptResult::InTransit | AttemptResult::Ready)
     }
 
     pub(crate) fn size_bytes(&self) -> usize {

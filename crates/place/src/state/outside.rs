@@ -52,7 +52,8 @@ pub struct Pending {
     pub reply_to: Option<Address>,
     /// That of the resource that the name was bound to when the call came, if it was.
     pub identity: Option<u128>,
-    /// The attempt that may be under way, if the call needs marks.
+    /// The attempt that may have sent its request, if the call needs marks. From format 16, also one that may have sent the
+    /// commit of a timed transaction.
     pub mark: Option<Attempt>,
     /// Whether an earlier such attempt may have had its effect.
     pub has_left: bool,
@@ -86,6 +87,16 @@ impl State {
         {
             Some(all) => drop(Arc::make_mut(all).insert(name, history)),
             None => self.options.push(StateOption::Histories(Arc::new([(name, history)].into()))),
+        }
+    }
+
+    /// Before format 16, any of them may have sent a commit without a mark.
+    pub(super) fn mark_timed_transactions(&mut self) {
+        let calls = &mut self.outside.calls;
+        let timed = calls.iter().filter(|(_, it)| it.call.is_timed_transaction());
+        for id in Vec::from_iter(timed.map(|(id, _)| *id)) {
+            let unknown = Attempt { tenure: 0, number: 0, call: Some(id) };
+            calls.get_mut(&id).into_iter().for_each(|it| it.mark = Some(unknown));
         }
     }
 

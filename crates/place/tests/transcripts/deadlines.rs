@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use waypoint_place::outside::{AttemptResult, Binding, Kind};
-use waypoint_place::{Limits, Task, VERSION_14};
+use waypoint_place::{Limits, Task, VERSION_14, VERSION_15, VERSION_16};
 
 use crate::databases::transacting;
 use crate::services::{calling, created};
@@ -215,14 +215,45 @@ fn a_cluster_that_is_not_finalized_stops_what_it_cannot_store() {
     }
 }
 
-/// This is expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "it waits for the database")]
 fn a_transaction_that_has_sent_no_commit_times_out_after_a_failover_while_its_database_is_down() {
-    let mut world = transacting(&timed("block(10)"));
-    world.next_exchange();
-    world.fail_over(A);
-    world.fail_fence();
-    world.pass(20.0);
-    assert_eq!(world.summary(crate::world::HOME).launches_running, 0, "it waits for the database");
+    for has_had_a_conflict in [false, true] {
+        let mut world = transacting(&timed("block(10)"));
+        if has_had_a_conflict {
+            let first = world.next_exchange();
+            world.report(&first, AttemptResult::Aborted("conflict".into()));
+        }
+        assert!(!world.next_unready_exchange().consent.claim());
+        world.fail_over(A);
+        world.fail_fence();
+        assert_eq!(ending(world), json!(["TimeoutError", 10]));
+    }
+}
+
+#[test]
+fn a_commit_is_still_settled_if_its_leader_has_lost_the_answer_or_needed_no_mark() {
+    for version in [VERSION_15, VERSION_16] {
+        for is_reported in [false, true] {
+            let mut world = World::at_version(version);
+            world.bind(Some(Binding::new(Kind::Postgres, String::new())));
+            world.launch(Limits::default(), &timed("block(10)"));
+            world.answer_fence(&[]);
+            let (exchange, receipt, row) = world.transact(7);
+            assert!(exchange.consent.claim());
+            world.edit_directory(|it| it.cluster_version = VERSION_16);
+            world.pass(1.0);
+            if is_reported {
+                world.report(&exchange, AttemptResult::Unanswered("reset".into()));
+                world.exchanges.clear();
+            }
+            world.fail_over(A);
+            if !is_reported {
+                world.report(&exchange, AttemptResult::Ended(receipt.into()));
+            }
+            world.fail_fence();
+            world.pass(20.0);
+            world.answer_fence(&[&row]);
+            assert_eq!(ending(world)[0], 7);
+        }
+    }
 }

@@ -29,8 +29,22 @@ impl World {
         self.ask(A, command.into())
     }
 
+    /// The next attempt, at the point at which its host could send its request or its commit.
     #[track_caller]
     pub fn next_exchange(&mut self) -> Box<Exchange> {
+        let exchange = self.next_unready_exchange();
+        self.get_ready(&exchange);
+        exchange
+    }
+
+    pub fn get_ready(&mut self, exchange: &Exchange) {
+        if exchange.consent.lacks_mark() {
+            self.report(exchange, AttemptResult::Ready);
+        }
+    }
+
+    #[track_caller]
+    pub fn next_unready_exchange(&mut self) -> Box<Exchange> {
         for _ in 0..300 {
             if let Some(exchange) = self.exchanges.pop_front() {
                 return exchange;
@@ -70,7 +84,13 @@ fn a_request_leaves_only_once_its_mark_is_committed() {
     world.hang_disks(A, 1.0);
     assert!(world.exchanges.is_empty());
     world.fail_over(A);
-    let exchange = world.next_exchange();
+    let exchange = world.next_unready_exchange();
+    world.tell(A, exchange.report(AttemptResult::Ready));
+    world.think(A);
+    let record = world.propose(A).unwrap();
+    assert!(!exchange.consent.claim());
+    world.commit(A, record);
+    assert!(exchange.consent.claim());
     world.report(&exchange, created());
     assert_eq!(result(&world.finish()), 201);
 }
@@ -230,13 +250,55 @@ def main():
     }
 }
 
-/// This is expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "it had no connection yet")]
 fn a_call_whose_leader_dies_before_it_has_connected_is_made() {
     let mut world = calling(false, POSTER);
-    world.next_exchange();
+    let first = world.next_unready_exchange();
+    assert!(!first.consent.claim());
     world.fail_over(A);
-    world.pass(10.0);
-    assert!(!world.exchanges.is_empty(), "it had no connection yet");
+    let probe = world.next_exchange();
+    world.report(&probe, AttemptResult::Reachable);
+    let second = world.next_unready_exchange();
+    // The old leader's host was only slow.
+    world.report(&first, AttemptResult::Ready);
+    assert!(!first.consent.claim() && !second.consent.claim());
+    world.get_ready(&second);
+    assert!(second.consent.claim());
+    world.report(&second, created());
+    assert_eq!(result(&world.finish()), 201);
+}
+
+#[test]
+fn before_format_16_a_call_is_marked_when_its_attempt_begins() {
+    let mut world = World::at_version(waypoint_place::VERSION_15);
+    world.bind(Some(Binding::new(Kind::Http, String::new())));
+    world.launch(Limits::default(), POSTER);
+    assert!(world.next_unready_exchange().consent.claim());
+    world.fail_over(A);
+    assert_eq!(result(&world.finish()), "in doubt");
+}
+
+#[test]
+fn a_call_is_marked_at_once_only_if_an_answer_has_just_left_a_connection_idle() {
+    let source = "def main(): return [rebind('r').post('/').status for _ in range(3)]";
+    let mut world = calling(false, source);
+    for is_reused in [false, true] {
+        let exchange = world.next_unready_exchange();
+        assert!(!exchange.expects_connection());
+        world.get_ready(&exchange);
+        if is_reused {
+            exchange.consent.note_reused_connection();
+        }
+        world.report(&exchange, created());
+    }
+    let exchange = world.next_unready_exchange();
+    assert!(exchange.expects_connection());
+    world.report(&exchange, AttemptResult::Reachable);
+    assert!(!world.next_unready_exchange().consent.claim());
+    world.fail_over(A);
+    for result in [AttemptResult::Reachable, created()] {
+        let exchange = world.next_exchange();
+        world.report(&exchange, result);
+    }
+    assert_eq!(result(&world.finish()), json!([201, 201, 201]));
 }

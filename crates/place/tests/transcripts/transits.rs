@@ -58,6 +58,7 @@ fn a_request_keeps_its_turn_of_the_rate_through_failovers() {
     for second in 0..15 {
         world.pass(1.0);
         for exchange in Vec::from_iter(world.exchanges.drain(..)) {
+            world.get_ready(&exchange);
             match exchange.is_marked {
                 true => stuck.extend(exchange.consent.claim_for_transit().then_some(exchange)),
                 false => world.report(&exchange, AttemptResult::Reachable),

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde_json::Value;
 use waypoint_machine::Answer;
 use waypoint_place::outside::{AttemptResult, Slot, SlotRow};
-use waypoint_place::{Consent, Cue, Script};
+use waypoint_place::{Cue, Exchange, Script};
 
 use super::host::Driver;
 use crate::check::{Checked, require};
@@ -61,7 +61,7 @@ impl Database {
         identity: u128,
         slot: Slot,
         script: &Script,
-        consent: &Consent,
+        exchange: &Exchange,
     ) -> Result<AttemptResult, String> {
         let (mut rehearsal, mut lines) = (script.rehearse(false), Vec::new());
         loop {
@@ -82,7 +82,7 @@ impl Database {
                 }
             }
         }
-        if !consent.claim() {
+        if !driver.obtain_consent(exchange).await {
             driver.sim.reach("outside: a transaction was withdrawn");
             return Ok(AttemptResult::withdrawn());
         }

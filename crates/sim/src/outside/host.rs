@@ -57,9 +57,11 @@ impl Driver<'_> {
                 resources.database.fence(self, *identity, slots).await
             }
             Task::Transact { identity, slot, script, .. } => {
-                resources.database.transact(self, *identity, *slot, script, &exchange.consent).await
+                resources.database.transact(self, *identity, *slot, script, exchange).await
             }
-            Task::Http { .. } if !exchange.consent.claim() => Ok(AttemptResult::withdrawn()),
+            Task::Http { .. } if !self.obtain_consent(exchange).await => {
+                Ok(AttemptResult::withdrawn())
+            }
             Task::Http { request, idempotency_key } if exchange.binding.manners.rate.is_some() => {
                 resources.carrier.call(self, exchange, request, *idempotency_key, began).await
             }
@@ -67,6 +69,16 @@ impl Driver<'_> {
                 resources.service.call(self, request, *idempotency_key).await
             }
         }
+    }
+
+    /// Whether the request or the commit may be sent.
+    pub async fn obtain_consent(self, exchange: &Exchange) -> bool {
+        if exchange.consent.lacks_mark() {
+            self.report(exchange, AttemptResult::Ready).await;
+            exchange.consent.await_mark().await;
+            self.run().await;
+        }
+        exchange.consent.claim()
     }
 
     /// Whether the resource, or the way to it, fails at this point.

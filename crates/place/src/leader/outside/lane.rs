@@ -13,6 +13,8 @@ use crate::outside::{Binding, Bound, CallId, Kind};
 
 const BACKOFF_MIN: Duration = Duration::from_millis(25);
 const BACKOFF_MAX: Duration = Duration::from_secs(2);
+/// For so long after an answer, its connection counts as idle.
+const IDLE_TIME_MAX: Duration = Duration::from_millis(250);
 /// A `resource resume` or `resource unbind` that is not repeated within this time has been given up.
 pub const COMMAND_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -34,6 +36,8 @@ pub struct Lane {
     /// Why the latest attempt that failed did so.
     pub trouble: Option<String>,
     pub slots: Slots,
+    /// When each of the host's idle connections to a service became that, as far as the leader can tell.
+    idle_connections: Vec<Moment>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -68,6 +72,7 @@ impl Lane {
             closed_until: None,
             trouble: None,
             slots: Slots::default(),
+            idle_connections: Vec::new(),
         }
     }
 
@@ -141,6 +146,19 @@ impl Lane {
 
     pub fn note_answer(&mut self) {
         self.failed_probes = 0;
+    }
+
+    pub fn note_idle_connection(&mut self, now: Moment) {
+        self.idle_connections.push(now);
+    }
+
+    /// Returns whether there is one.
+    pub fn take_idle_connection(&mut self, now: Moment) -> bool {
+        let is_fresh = self.idle_connections.pop().is_some_and(|it| now < it + IDLE_TIME_MAX);
+        if !is_fresh {
+            self.idle_connections.clear();
+        }
+        is_fresh
     }
 
     pub fn note_unreachable(&mut self, now: Moment, was_probe: bool, trouble: String) {

@@ -4,8 +4,9 @@
 //! *attempts*, each of which leaves only once the open record has committed. The host reports their results as
 //! commands, so a result finds the place's leader even if that has changed.
 //!
-//! Before an HTTP request that may have an effect leaves, its record *marks* the call. Only the leader that made a mark
-//! sends that attempt, so a call that is marked once is sent at most once.
+//! Before an HTTP request that may have an effect leaves, a record *marks* the call. Only the leader that made a mark
+//! sends that attempt, so a call that is marked once is sent at most once. The host asks for the mark once it has a connection.
+//! To save a commit, it is made when the attempt begins if an answer has just left one idle. Before format 16, it always is.
 //!
 //! | an attempt | what happens to its call |
 //! |---|---|
@@ -15,9 +16,9 @@
 //! | gets no answer | It is tried again if it is a `GET` or the service is idempotent. Otherwise it raises `InDoubt`. |
 //! | was marked by an earlier leader | It counts as unanswered once its host has stopped saying that it is under way. |
 //!
-//! So a change of leader puts nothing in doubt, unless the old leader's node is dead, frozen or cut off. A new leader
-//! probes before it marks a call that it has inherited, so no crash puts in doubt a call that waits out an outage.
-//! A call on a database needs no marks, because the database can be asked (`slots.rs`).
+//! So a change of leader puts nothing in doubt, unless the old leader's node is dead, frozen or cut off, and had a connection.
+//! A call on a database needs no marks, because the database can be asked (`slots.rs`). But one with a deadline is marked
+//! before its commit, so that it need not wait for that answer.
 //!
 //! An attempt stays its leader's until the request or the commit is sent. `withdraw.rs` takes back those that nobody wants,
 //! and `deadline.rs` those whose time is up. `rate.rs` spaces a service's attempts. `evidence.rs` says whether a call may have had an effect.
@@ -45,6 +46,7 @@ use self::rate::{NEW_LEADERS_WAIT, Turns};
 use super::Leader;
 use super::draft::Held;
 use crate::agent::resident::Wakeup;
+use crate::common::version::VERSION_16;
 use crate::host::Context;
 use crate::host::consent::Consent;
 use crate::host::exchange::{Exchange, Task};
@@ -296,12 +298,14 @@ impl Leader {
             self.dispatcher.deadlines.extend(pending.call.due().map(|due| (due, id)));
             let not_before = pending.call.timing.not_before.filter(|it| *it > self.clock.now());
             match pending.mark {
-                Some(attempt) => self.inherit_attempt(context, id, attempt),
-                None if let Some(time) = not_before => {
+                Some(attempt) if pending.call.needs_marks() => {
+                    self.inherit_attempt(context, id, attempt)
+                }
+                _ if let Some(time) = not_before => {
                     self.dispatcher.set_stage(id, Stage::BackingOff(self.clock.moment_of(time)))
                 }
-                None if id < self.dispatcher.first_own => self.queue_inherited(context.now, id),
-                None => self.queue_call(id),
+                _ if id < self.dispatcher.first_own => self.queue_inherited(context.now, id),
+                _ => self.queue_call(id),
             }
             self.doubt_if_asked_again(id);
         }
@@ -316,7 +320,8 @@ impl Leader {
         }
     }
 
-    /// An earlier leader may have found the service down. Marking the call to learn that again would let a crash put it in doubt.
+    /// An earlier leader may have found the service down. Before format 16, an attempt to learn that again would mark the call,
+    /// and let a crash put it in doubt.
     fn queue_inherited(&mut self, now: Moment, id: CallId) {
         let Pending { call, has_left, .. } = self.pending(id);
         let identity = self.dispatcher.calls[&id].identity;
@@ -435,15 +440,21 @@ impl Leader {
     }
 
     fn begin_attempt(&mut self, now: Moment, bound: &Bound, call: Option<CallId>, task: Task) {
-        let marked = call.filter(|id| self.pending(*id).call.needs_marks());
+        let is_marked = call.is_some_and(|id| self.pending(id).call.needs_marks());
+        let is_timed = call.is_some_and(|id| self.pending(id).call.is_timed_transaction());
+        let &State { id: place, version, .. } = self.draft.state();
         let rate = bound.binding.manners.rate.filter(|_| call.is_some());
+        // A wrong guess would waste a turn of the rate.
+        let is_ready =
+            self.dispatcher.lane(bound.identity).take_idle_connection(now) && rate.is_none();
+        let lacks_mark = (is_marked && !is_ready || is_timed) && version >= VERSION_16;
         let dispatcher = &mut self.dispatcher;
         dispatcher.attempts += 1;
         let only_once = if bound.binding.is_idempotent { 0 } else { Attempt::ONLY_ONCE };
         let attempt =
             Attempt { tenure: dispatcher.tenure, number: dispatcher.attempts | only_once, call };
-        let consent = Arc::<Consent>::default();
-        let has_hidden_turn = rate.is_some() && marked.is_none();
+        let consent = Arc::new(Consent::new(lacks_mark));
+        let has_hidden_turn = rate.is_some() && !is_marked;
         let own = OwnAttempt {
             identity: bound.identity,
             consent: consent.clone(),
@@ -459,12 +470,20 @@ impl Leader {
         if let Some(rate) = rate {
             dispatcher.turns.entry(resource.clone()).or_default().take(now, rate, attempt);
         }
-        if let Some(id) = marked {
+        if let Some(id) = call.filter(|_| is_marked && !lacks_mark) {
             self.change_outside(OutsideChange::Mark(id, attempt));
         }
-        let (&State { id: place, version, .. }, is_marked) = (self.draft.state(), marked.is_some());
         let exchange =
             Exchange { place, resource, binding, task, is_marked, consent, attempt, version };
         self.draft.hold(Held::Exchange(Box::new(exchange)));
+    }
+
+    /// For an attempt of this leader's whose host is ready.
+    fn mark(&mut self, id: CallId, attempt: Attempt) {
+        let consent = self.dispatcher.under_way[&attempt].consent.clone();
+        if !consent.is_unwanted() {
+            self.change_outside(OutsideChange::Mark(id, attempt));
+            self.draft.hold(Held::Consent(consent));
+        }
     }
 }

@@ -28,8 +28,9 @@ impl Leader {
         self.track_new_calls(context);
         let is_own = self.dispatcher.under_way.contains_key(&attempt);
         let calls = &self.draft.state().outside.calls;
-        let awaits_it =
-            |id: &CallId| calls.get(id).is_some_and(|it| is_own || it.mark == Some(attempt));
+        // Only a fence settles an earlier leader's transaction.
+        let is_inherited = |it: &Pending| it.mark == Some(attempt) && it.call.needs_marks();
+        let awaits_it = |id: &CallId| calls.get(id).is_some_and(|it| is_own || is_inherited(it));
         let call = attempt.call.filter(awaits_it);
         // Waiting calls may hold all the room, which only their answers can free.
         let growth = |id| result.size_bytes().saturating_sub(self.pending(id).call.size_bytes());
@@ -40,6 +41,10 @@ impl Leader {
             Some(id) if id >= self.dispatcher.unseen => return Err(Rejection::Busy),
             Some(id) if growth(id) > SMALL_ANSWER_BYTES_MAX && kill.is_none() => {
                 self.check_room_for(context, self.pending(id).call.launch.owner(), growth(id))?
+            }
+            Some(id) if is_own && result == AttemptResult::Ready => {
+                self.mark(id, attempt);
+                return Ok(());
             }
             _ if is_own && !result.is_final() => return Ok(()),
             _ => {}
@@ -52,6 +57,7 @@ impl Leader {
         let tracked = self.dispatcher.calls.get_mut(&id);
         let streak = tracked.and_then(|it| it.withheld.take_if(|_| result.is_final()));
         match result {
+            AttemptResult::Ready => {}
             AttemptResult::UnderWay | AttemptResult::InTransit => {
                 let stage = Stage::inherited(context, result == AttemptResult::UnderWay);
                 self.dispatcher.set_stage(id, stage)
@@ -70,7 +76,10 @@ impl Leader {
                 }
                 _ => self.note_no_answer(context, id, &why),
             },
-            AttemptResult::Aborted(_) => self.back_off(context.now, id, Duration::ZERO),
+            AttemptResult::Aborted(_) => {
+                self.unmark(id, false);
+                self.back_off(context.now, id, Duration::ZERO)
+            }
             AttemptResult::Declined(head) => self.put_off_call(context, id, head),
             AttemptResult::Unreachable(_) | AttemptResult::Reachable | AttemptResult::Fenced(_) => {
                 self.unmark(id, false);
@@ -112,8 +121,14 @@ impl Leader {
         {
             lane.queue.note_time(groups, now.since(began), is_withdrawn);
         }
+        if matches!(result, Answered(_)) && consent.has_reused_connection() {
+            lane.note_idle_connection(now);
+        }
         match result {
-            UnderWay | InTransit | Answered(_) | Declined(_) | Ended(_) => lane.note_answer(),
+            UnderWay | InTransit | Ready | Answered(_) | Declined(_) | Ended(_) => {
+                lane.note_answer()
+            }
+            Reachable if attempt.call.is_some() => {}
             Reachable => _ = lane.note_probed(now),
             Fenced(rows) => self.finish_fence(now, identity, rows.clone()),
             Unreachable(_) if consent.is_withdrawn() => {
@@ -141,7 +156,10 @@ impl Leader {
         if call.needs_marks() && !may_be_repeated {
             return self.end_call(id, Wakeup::Answer(in_doubt(&call.resource, why)));
         }
-        self.unmark(id, true);
+        // A transaction keeps its mark, since only this leader knows that it is in doubt.
+        if call.needs_marks() {
+            self.unmark(id, true);
+        }
         self.back_off(context.now, id, Duration::ZERO);
     }
 

@@ -24,6 +24,7 @@ use std::sync::Arc;
 use super::lane::{COMMAND_LIFETIME, Lane};
 use crate::agent::resident::Wakeup;
 use crate::command::Rejection;
+use crate::common::version::VERSION_16;
 use crate::host::Context;
 use crate::host::baseline::Baseline;
 use crate::host::exchange::Task;
@@ -114,12 +115,22 @@ impl Leader {
         let slots = &self.lane_of(id).slots;
         let is_inherited = id < self.dispatcher.first_own
             && !slots.has_fenced
+            && !self.has_sent_no_commit(id)
             && self.outage(self.dispatcher.calls[&id].identity).is_none_or(|it| it.contains(&id));
         Kind::of(&self.pending(id).call.request) == Kind::Postgres
             && (is_inherited || slots.doubtful.contains(&id))
     }
 
-    /// The same, if that commit may not have reached the database yet, and a fence could still stop it. A restored cluster
+    /// Whether the lack of a mark proves that. A place that has gone back may have lost it.
+    fn has_sent_no_commit(&self, id: CallId) -> bool {
+        let (state, pending) = (self.draft.state(), self.pending(id));
+        state.version >= VERSION_16
+            && pending.call.is_timed_transaction()
+            && pending.mark.is_none()
+            && state.lapse().is_none_or(|it| id >= it.first_call)
+    }
+
+    /// Like [`Leader::may_have_committed`], if that commit may not have reached the database yet, and a fence could still stop it. A restored cluster
     /// that is paused has made no attempt.
     pub(super) fn may_still_commit(&self, id: CallId) -> bool {
         let (lane, identity) = (self.lane_of(id), self.dispatcher.calls[&id].identity);
