@@ -571,6 +571,10 @@ impl Leader {
                     Output::Send { message, is_retry: false }
                 }
                 Held::Exchange(exchange) => Output::Exchange(exchange),
+                Held::Consent(consent) => {
+                    consent.note_mark();
+                    continue;
+                }
                 Held::Reply(ticket, reply) => Output::Reply { ticket, reply },
                 Held::Read(ticket, reply) => Output::ReplyIfLeading { ticket, reply },
                 Held::Rest(tenant, since) => {

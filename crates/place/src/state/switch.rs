@@ -15,6 +15,7 @@ impl State {
             self.stop_earlier_deadlocks(events);
         }
         if earlier < VERSION_16 && version >= VERSION_16 {
+            self.mark_timed_transactions();
             self.relist_what_was_heard();
             self.list_fewer_failed_children();
         }
