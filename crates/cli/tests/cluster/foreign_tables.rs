@@ -6,6 +6,9 @@ use crate::databases::sql;
 use crate::harness::wait_until;
 use crate::sessions::{DEFERRING, Site, make_foreign_ledger};
 
+const READ_ONLY: &str =
+    "alter server other options (add options '-c default_transaction_read_only=on')";
+
 /// Reading the foreign table `posting` adds a row to `entries`.
 fn site() -> Site {
     let site = Site::new(1, DEFERRING);
@@ -51,10 +54,7 @@ fn a_foreign_table_can_be_read_if_its_server_is_known_to_write_nothing() {
     let program = "
     return [block(each) for each in ('table book', 'table booking', 'insert into notes values ($$insert into copies table book$$)')]";
     assert_eq!(site.result(program), json!(["0A000", "0A000", "0A000"]));
-    sql(
-        &site.postgres,
-        "alter server other options (add options '-c default_transaction_read_only=on')",
-    );
+    sql(&site.postgres, READ_ONLY);
     assert_eq!(site.result(program), json!([null, "25006", null]));
     assert_eq!(entries(&site), json!([1]));
 }
@@ -152,9 +152,7 @@ fn a_foreign_table_can_be_read_beside_a_write_to_a_table_with_foreign_keys() {
     assert_eq!(site.result(program), Value::Null);
 }
 
-/// This is expected to fail: see docs/known-issues.md.
 #[test]
-#[should_panic(expected = "it has committed there")]
 fn a_write_on_a_third_server_behind_a_read_only_one_is_refused() {
     let site = site();
     let setup = "do $$ begin execute format('create server near foreign data wrapper postgres_fdw options (host ''127.0.0.1'', \
@@ -163,19 +161,63 @@ fn a_write_on_a_third_server_behind_a_read_only_one_is_refused() {
             split_part(umoptions[2], '=', 2)) from pg_user_mappings); end $$; \
         create foreign table relaying (amount int) server near options (table_name 'posting')";
     sql(&site.postgres, setup);
-    site.result("return block('table relaying')");
-    assert_eq!(entries(&site), json!([1]), "it has committed there");
+    sql(
+        &site.postgres,
+        "create foreign table relayed (amount int) server near options (table_name 'ledger')",
+    );
+    let program = "return block('table relaying'), block('table relayed')";
+    assert_eq!(site.result(program), json!(["0A000", "0A000"]));
+    sql(&site.postgres, READ_ONLY);
+    assert_eq!(site.result(program), json!(["25006", null]));
+    assert_eq!(entries(&site), json!([1]));
+}
+
+/// As if a pooler before it had dropped the option.
+#[test]
+fn a_write_is_refused_on_a_server_that_only_its_options_call_read_only() {
+    let site = site();
+    let options = "-c default_transaction_read_only=on -c default_transaction_read_only=off";
+    sql(&site.postgres, &format!("alter server other options (add options '{options}')"));
+    assert_eq!(
+        site.result("return block('table posting'), block('table ledger')"),
+        json!(["0A000", null])
+    );
+    assert_eq!(entries(&site), json!([1]));
+}
+
+/// How a read of a foreign view of that value ends.
+fn read_view_of(site: &Site, value: &str) -> Value {
+    let setup = format!(
+        "create or replace view tells as select {value}::text as it; \
+        create foreign table if not exists telling (it text) server other options (table_name 'tells')"
+    );
+    sql(&site.postgres, &setup);
+    site.result("return block('table telling')")
+}
+
+#[test]
+fn a_notification_behind_a_foreign_view_is_refused() {
+    let site = site();
+    let setup = "create function \"Tell\"() returns int language plpgsql as 'begin notify a; return 1; end'; \
+        create function relay() returns int language sql stable as 'select public.\"Tell\" ()'; \
+        create function quiet() returns text language sql as $$ select 'we notify them later' $$; \
+        create view inner_view as select pg_notify('a', 'b')::text";
+    sql(&site.postgres, setup);
+    for setting in ["select", READ_ONLY] {
+        sql(&site.postgres, setting);
+        for value in ["pg_notify('a', 'b')", "relay()", "(table inner_view)"] {
+            assert_eq!(read_view_of(&site, value), "0A000", "{value}");
+        }
+        assert_eq!(read_view_of(&site, "upper(quiet())"), Value::Null);
+    }
 }
 
 /// This is expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic(expected = "it has committed there")]
-fn a_notification_behind_a_foreign_view_is_refused() {
-    let site = site();
-    let setup = "create view tells as select pg_notify('a', 'b')::text as it; \
-        create foreign table telling (it text) server other options (table_name 'tells')";
-    sql(&site.postgres, setup);
-    assert_eq!(site.result("return block('table telling')"), "0A000", "it has committed there");
+fn a_notification_that_a_foreign_view_puts_together_is_refused() {
+    let value = "public.run('noti' || 'fy a')";
+    assert_eq!(read_view_of(&site(), value), "0A000", "it has committed there");
 }
 
 #[test]

@@ -4,7 +4,8 @@
 //! says that nothing has committed, and the write would be made again.
 //!
 //! The locks on foreign tables show a write. But a read through `postgres_fdw` can write too, if the table stands for a view
-//! that calls a function. So that server must be read-only by its options, or else say that it has written nothing.
+//! that calls a function. So that server is asked what the transaction has done there. If it cannot be
+//! asked, it must be read-only by its options.
 
 use tokio_postgres::error::SqlState;
 use waypoint_machine::Answer;
@@ -32,40 +33,89 @@ pub const FOREIGN_AT_COMMIT: &str = "a trigger may have written to a foreign ser
 /// Such a table has left the catalog, so nothing says what was done with it. The count may be an earlier transaction's.
 pub const HAS_DROPPED: &str = "pg_stat_get_xact_tuples_deleted('pg_foreign_table'::regclass) > 0";
 
-/// For each server that has been read and must be asked, the statements that do so. They return whether it has written nothing.
-///
-/// - Each user mapping has a connection of its own, so the answer covers the transaction only if the server has just one.
-/// - No function can be called there, so our session is known by its `FETCH`, whose size is the random `$1`.
-/// - A lock on a row gives a transaction an id too. Only the counters tell that from a write.
-/// - A foreign table of that server's own may have passed a write on to a third.
-const QUESTIONS: &str = "select array(select format( \
-        'savepoint waypoint; \
-        create foreign table pg_temp.waypoint_sessions (pid int, query text, backend_xid text) \
-            server %1$I options (schema_name ''pg_catalog'', table_name ''pg_stat_activity'', fetch_size ''%3$s''); \
-        create foreign table pg_temp.waypoint_settings (name text, setting text) \
-            server %1$I options (schema_name ''pg_catalog'', table_name ''pg_settings''); \
-        create foreign table pg_temp.waypoint_counts (n_tup_ins int8, n_tup_upd int8, n_tup_del int8) \
-            server %1$I options (schema_name ''pg_catalog'', table_name ''pg_stat_xact_all_tables''); \
-        create foreign table pg_temp.waypoint_locks (pid int, relation oid) \
-            server %1$I options (schema_name ''pg_catalog'', table_name ''pg_locks''); \
-        create foreign table pg_temp.waypoint_tables (ftrelid oid) \
-            server %1$I options (schema_name ''pg_catalog'', table_name ''pg_foreign_table''); \
-        select from pg_temp.waypoint_sessions limit 1; \
-        with own as materialized (select pid, backend_xid from pg_temp.waypoint_sessions where query ~ ''^FETCH %3$s '') \
-        select count(*) = 1 \
-            and ((select bool_and(backend_xid is null) from own) \
-                or exists (select from pg_temp.waypoint_settings where name = ''track_counts'' and setting = ''on'') \
-                and not exists (select from pg_temp.waypoint_counts where n_tup_ins + n_tup_upd + n_tup_del > 0)) \
-            and not exists (select from pg_temp.waypoint_locks join pg_temp.waypoint_tables on ftrelid = relation \
-                where pid in (select pid from own) or not exists (table own)) \
-            from %2$s.postgres_fdw_get_connections() where server_name = %1$L; \
-        rollback to waypoint; release waypoint', \
-        srvname, (select extnamespace::regnamespace from pg_extension where extname = 'postgres_fdw'), $1::int) \
-    from (select distinct ftserver from pg_locks join pg_foreign_table on ftrelid = relation \
-        where pid = pg_backend_pid() and not IS_SAFE_TO_READ) as used \
-    join pg_foreign_server on pg_foreign_server.oid = ftserver), \
-    not exists (select from pg_locks join pg_foreign_table on ftrelid = relation \
-        where pid = pg_backend_pid() and ftserver not in (select oid from pg_foreign_server))";
+/// For each server of `postgres_fdw` that has been read: its name as an identifier and as a literal, and whether it is read-only
+/// by its options. The name is null if the server has been dropped. Then comes the extension's schema.
+const SERVERS: &str = "select quote_ident(srvname), quote_literal(srvname), IS_SAFE_TO_READ, \
+        (select extnamespace::regnamespace::text from pg_extension where extname = 'postgres_fdw') \
+    from (select distinct ftserver from pg_locks join pg_foreign_table on ftrelid = relation where pid = pg_backend_pid()) as used \
+    left join pg_foreign_server on pg_foreign_server.oid = ftserver \
+    left join pg_foreign_data_wrapper on pg_foreign_data_wrapper.oid = srvfdw \
+    where fdwhandler::regproc::text ~ 'postgres_fdw_handler$' or not IS_SAFE_TO_READ";
+
+/// The other server's catalogs that the questions read, with their columns. Each is called `waypoint_NAME` here, for `pg_NAME` there.
+const CATALOGS: [(&str, &str); 9] = [
+    ("stat_activity", "pid int, query text, backend_xid text"),
+    ("settings", "name text, setting text"),
+    ("stat_xact_all_tables", "n_tup_ins int8, n_tup_upd int8, n_tup_del int8"),
+    ("locks", "pid int, relation oid"),
+    ("foreign_table", "ftrelid oid, ftserver oid"),
+    ("foreign_server", "oid oid, srvfdw oid, srvoptions text[]"),
+    ("foreign_data_wrapper", "oid oid, fdwhandler oid"),
+    ("rewrite", "ev_class oid, ev_action text"),
+    ("proc", "oid oid, proname text, prosrc text"),
+];
+const PG_NOTIFY_OID: u32 = 3036;
+
+/// The questions for one server. No function can be called there, so our session is known by its `FETCH`, whose size is random.
+struct Questions {
+    /// It begins the savepoint `waypoint`, and returns whether the transaction has written nothing there.
+    about_writes: String,
+    /// It follows the other, and returns whether no view that the transaction has read there leads to a notification.
+    about_notifications: String,
+}
+
+impl Questions {
+    /// - Each user mapping has a connection of its own, so an answer covers the transaction only if the server has just one.
+    /// - A lock on a row gives a transaction an id too. Only the counters tell that from a write.
+    /// - A foreign table of that server's own may have passed a write on to a third.
+    fn new(server: &str, literal: &str, is_read_only: bool, schema: &str) -> Questions {
+        let size = fastrand::i32(1 << 20..);
+        let tables = String::from_iter(CATALOGS.map(|(name, columns)| {
+            format!(
+                "create foreign table pg_temp.waypoint_{name} ({columns}) server {server} \
+                options (schema_name 'pg_catalog', table_name 'pg_{name}', fetch_size '{size}'); "
+            )
+        }));
+        let own = format!(
+            "own as materialized (select pid, backend_xid from waypoint_stat_activity where query ~ '^FETCH {size} ')"
+        );
+        let is_on = |name| {
+            format!(
+                "exists (select from waypoint_settings where name = '{name}' and setting = 'on')"
+            )
+        };
+        let (is_counting, is_really_read_only) =
+            (is_on("track_counts"), is_on("transaction_read_only"));
+        let is_safe_there = IS_SAFE_TO_READ.replace("pg_foreign_", "waypoint_foreign_").replace(
+            "fdwhandler::regproc::text",
+            "(select proname from waypoint_proc where oid = fdwhandler)",
+        );
+        let about_writes = format!(
+            "savepoint waypoint; {tables} select from waypoint_stat_activity limit 1; with {own} \
+            select ({is_read_only} or count(*) = 1) \
+                and ((select bool_and(backend_xid is null) from own) or {is_really_read_only} or {is_counting} \
+                    and not exists (select from waypoint_stat_xact_all_tables where n_tup_ins + n_tup_upd + n_tup_del > 0)) \
+                and not exists (select from waypoint_locks join waypoint_foreign_table on ftrelid = relation \
+                    where (pid in (select pid from own) or not exists (table own)) \
+                        and not ({is_read_only} and {is_really_read_only} and {is_safe_there})) \
+            from {schema}.postgres_fdw_get_connections() where server_name = {literal}"
+        );
+        let about_notifications = format!(
+            "with recursive {own}, \
+            functions as materialized (select * from waypoint_proc where oid >= 16384), \
+            called (oid) as ( \
+                select (regexp_matches(ev_action, 'funcid (\\d+)', 'g'))[1]::oid from waypoint_rewrite where ev_class = any(array( \
+                    select relation from waypoint_locks where pid in (select pid from own) and relation >= 16384)) \
+                union select callee.oid from called join functions as caller using (oid) \
+                    cross join regexp_matches(caller.prosrc, '(\\w+)\"?\\s*\\(', 'g') as word \
+                    join functions as callee on lower(callee.proname) = lower(word[1]) \
+                    where called.oid >= 16384) \
+            select not exists (select from called where oid = {PG_NOTIFY_OID} or oid >= 16384 and oid in (select oid from functions \
+                where prosrc ~* '\\mpg_notify\\s*\\(|\\mnotify\\s+(\\w+|\"[^\"]+\")\\s*([,;'']|$)'))"
+        );
+        Questions { about_writes, about_notifications }
+    }
+}
 
 pub fn write_refusal() -> Answer {
     let message = "the transaction is rolled back, because it has written to a foreign table, and another server's part \
@@ -74,29 +124,40 @@ pub fn write_refusal() -> Answer {
 }
 
 pub fn doubt_refusal() -> Answer {
-    let message = "the transaction is rolled back, because it has used a foreign table whose server may have written, and that \
-        could commit twice. To write, bind that server's database. To read, have the administrator run \
-        `alter server NAME options (add options '-c default_transaction_read_only=on')`";
+    let message = "the transaction is rolled back, because it has used a foreign table whose server may have written or \
+        notified, and that could commit twice. For an effect, bind that server's database. To read, have the administrator run \
+        `alter server NAME options (add options '-c default_transaction_read_only=on')`, also for that server's own foreign servers";
     sql_error(SqlState::FEATURE_NOT_SUPPORTED.code(), message)
 }
 
 impl Session {
-    /// Whether it is known that the transaction's reads have written nothing on any foreign server. If not, it must be rolled back.
+    /// Whether it is known that the transaction's reads have had no effect on any foreign server. If not, it must be rolled back.
     pub async fn are_foreign_reads_harmless(&self) -> Result<bool, Failure> {
-        let asking = async {
-            let questions = QUESTIONS.replace("IS_SAFE_TO_READ", IS_SAFE_TO_READ);
-            let row = self.ask(&questions, &[&fastrand::i32(1 << 20..)]).await?;
-            for question in row.try_get::<_, Vec<&str>>(0)? {
-                if self.last_value(question).await?.as_deref() != Some("t") {
-                    return Ok(false);
-                }
+        let servers = self.own(&SERVERS.replace("IS_SAFE_TO_READ", IS_SAFE_TO_READ)).await?;
+        for row in self.client.query(&servers, &[]).await? {
+            let (Some(server), Some(schema)) = (row.try_get(0)?, row.try_get(3)?) else {
+                return Ok(false);
+            };
+            let is_read_only = row.try_get(2)?;
+            let questions = Questions::new(server, row.try_get(1)?, is_read_only, schema);
+            let is_harmless = match self.verdict(&questions.about_writes).await? {
+                Some(true) => self.verdict(&questions.about_notifications).await? != Some(false),
+                Some(false) => false,
+                None => is_read_only,
+            };
+            if !is_harmless {
+                return Ok(false);
             }
-            Ok(row.try_get(1)?)
-        };
-        match asking.await {
-            // The role lacks a right, or the database is read-only or older than version 14.
-            Err(Failure::Refused(error)) if *error.code() != SqlState::QUERY_CANCELED => Ok(false),
-            answer => answer,
+            self.client.batch_execute("rollback to waypoint; release waypoint").await?;
+        }
+        Ok(true)
+    }
+
+    /// `None` if the role lacks a right, or the database is read-only or older than version 14.
+    async fn verdict(&self, question: &str) -> Result<Option<bool>, Failure> {
+        match self.last_value(question).await {
+            Err(Failure::Refused(error)) if *error.code() != SqlState::QUERY_CANCELED => Ok(None),
+            answer => Ok(Some(answer?.as_deref() == Some("t"))),
         }
     }
 }
