@@ -94,3 +94,38 @@ fn the_certificates_that_postgresqls_manual_makes_are_checked_as_psql_does() {
     bind("localhost", "sslmode=verify-ca", Some(&own)).fails(1, "certificate");
     bind("localhost", "sslmode=verify-ca", None).fails(1, "certificate");
 }
+
+#[test]
+fn a_common_name_counts_if_there_is_no_other_and_no_issuer_has_constraints() {
+    let (cluster, mut postgres) = (Cluster::start(1, 1), Postgres::start().unwrap());
+    let make = "cd data; key='-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes'; \
+        limit='nameConstraints=permitted;DNS:shop'; authority=basicConstraints=CA:TRUE; usual=basicConstraints=CA:FALSE; \
+        for it in root twin; do openssl req -x509 $key -out $it.crt -keyout $it.key -subj /CN=root; done; \
+        openssl req -x509 $key -out narrow.crt -keyout narrow.key -subj /CN=narrow -addext $limit; \
+        issue() { name=$1 by=$2 common=$3 days=$4; shift 4; printf '%s\\n' \"$@\" > more; \
+            openssl req -new $key -out request -keyout $name.key -subj /CN=$common; \
+            openssl x509 -req -in request -CA $by.crt -CAkey $by.key -CAcreateserial -days $days ${1:+-extfile more} | cat - $by.crt > $name.crt; }; \
+        issue middle root middle 9 $authority; issue limited root limited 9 $authority $limit; \
+        issue first root localhost 9; issue third root localhost 9 $usual; issue below middle localhost 9 $usual; \
+        issue named root localhost 9 subjectAltName=DNS:db; issue other root db 9; issue forged twin localhost 9; \
+        issue narrow1 narrow localhost 9; issue narrow3 narrow localhost 9 $usual; issue beyond limited localhost 9 $usual; \
+        issue client root localhost 9 extendedKeyUsage=clientAuth; chmod 600 *.key; cat root.crt narrow.crt";
+    let ca = postgres.run("sh", &["-ec", make]).unwrap();
+    let url = format!("{}?sslmode=verify-full", postgres.url().replace("127.0.0.1", "localhost"));
+    let line = json!({"place": "depot-0", "postgres": url, "ca": ca}).to_string();
+    let good = ["first", "third", "below"];
+    for name in good
+        .into_iter()
+        .chain(["named", "other", "forged", "narrow1", "narrow3", "beyond", "client"])
+    {
+        let settings =
+            format!("ssl = on\nssl_cert_file = ''{name}.crt''\nssl_key_file = ''{name}.key''");
+        write_file(&postgres, "postgresql.auto.conf", &settings);
+        postgres.restart().unwrap();
+        let run = cluster.run(&["resource", "bind", "db"], &line);
+        match good.contains(&name) {
+            true => drop(run.succeeds()),
+            false => drop(run.fails(1, "certificate")),
+        }
+    }
+}

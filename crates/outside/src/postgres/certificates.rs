@@ -1,21 +1,23 @@
 //! Checking a server's certificate as PostgreSQL's `sslmode` defines it. HTTPS has the strictest check.
 //!
 //! webpki follows the web's rules, which refuse the certificates that PostgreSQL's manual has people make: those of X.509
-//! version 1, and self-signed ones that are marked as an authority's. So it checks only chains here.
+//! version 1, and self-signed ones that are marked as an authority's. So it checks only chains here, and only those of version 3.
 
 use std::sync::Arc;
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key};
-use rustls::pki_types::{CertificateDer, ServerName, SubjectPublicKeyInfoDer, UnixTime};
+use rustls::pki_types::{
+    CertificateDer, ServerName, SubjectPublicKeyInfoDer, TrustAnchor, UnixTime,
+};
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, Error, RootCertStore, SignatureScheme,
 };
 use x509_cert::der::oid::db::rfc4519::COMMON_NAME;
 use x509_cert::der::{AnyRef, Decode, Encode, Tag};
-use x509_cert::ext::pkix::SubjectAltName;
-use x509_cert::{Certificate, TbsCertificate};
+use x509_cert::ext::pkix::{NameConstraints, SubjectAltName};
+use x509_cert::{Certificate, TbsCertificate, Version};
 
 use crate::tls;
 
@@ -59,9 +61,11 @@ fn parse(certificate: &CertificateDer<'_>) -> Result<TbsCertificate, Error> {
 fn public_key(certificate: &CertificateDer<'_>) -> Result<SubjectPublicKeyInfoDer<'static>, Error> {
     let anchor =
         webpki::anchor_from_trusted_cert(certificate).or(Err(CertificateError::BadEncoding))?;
-    let key =
-        AnyRef::new(Tag::Sequence, &anchor.subject_public_key_info).and_then(|it| it.to_der());
-    Ok(key.or(Err(CertificateError::BadEncoding))?.into())
+    Ok(as_sequence(&anchor.subject_public_key_info).ok_or(CertificateError::BadEncoding)?.into())
+}
+
+fn as_sequence(contents: &[u8]) -> Option<Vec<u8>> {
+    AnyRef::new(Tag::Sequence, contents).and_then(|it| it.to_der()).ok()
 }
 
 fn check_dates(certificate: &CertificateDer<'_>, now: UnixTime) -> Result<(), Error> {
@@ -77,12 +81,66 @@ fn check_dates(certificate: &CertificateDer<'_>, now: UnixTime) -> Result<(), Er
     }
 }
 
+fn has_no_alternative_names(certificate: &TbsCertificate) -> bool {
+    matches!(certificate.get::<SubjectAltName>(), Ok(None))
+}
+
 /// The common name counts only if the certificate has no alternative names.
 fn has_common_name(certificate: &TbsCertificate, name: &ServerName<'_>) -> bool {
     let common =
         certificate.subject.0.iter().flat_map(|it| it.0.iter()).find(|it| it.oid == COMMON_NAME);
-    matches!(certificate.get::<SubjectAltName>(), Ok(None))
+    has_no_alternative_names(certificate)
         && common.is_some_and(|it| it.value.value().eq_ignore_ascii_case(name.to_str().as_bytes()))
+}
+
+impl Verifier {
+    fn has_signed(&self, root: &TrustAnchor<'_>, certificate: &Certificate) -> Option<()> {
+        let (signed, signature) =
+            (certificate.tbs_certificate.to_der().ok()?, certificate.signature.as_bytes()?);
+        (as_sequence(&root.subject)? == certificate.tbs_certificate.issuer.to_der().ok()?)
+            .then_some(())?;
+        let key = as_sequence(&root.subject_public_key_info)?.into();
+        let key = webpki::RawPublicKeyEntity::try_from(&key).ok()?;
+        self.algorithms.all.iter().find_map(|it| key.verify_signature(*it, &signed, signature).ok())
+    }
+
+    /// Constraints on names do not cover a common name, so no issuer that has any may vouch for a certificate that has no other.
+    fn check_issuer(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        roots: &RootCertStore,
+        now: UnixTime,
+    ) -> Result<(), Error> {
+        let verify = |roots, intermediates| {
+            let (parsed, algorithms) = (certificate.try_into()?, self.algorithms.all);
+            verify_server_cert_signed_by_trust_anchor(
+                &parsed,
+                roots,
+                intermediates,
+                now,
+                algorithms,
+            )
+        };
+        let Some(plain) = Certificate::from_der(certificate).ok().filter(|it| {
+            let it = &it.tbs_certificate;
+            it.version == Version::V1 && it.extensions.is_none()
+                || self.checks_name && has_no_alternative_names(it)
+        }) else {
+            return verify(roots, intermediates);
+        };
+        let free = roots.roots.iter().filter(|it| it.name_constraints.is_none());
+        let roots = RootCertStore::from_iter(free.cloned());
+        if plain.tbs_certificate.extensions.is_none()
+            && roots.roots.iter().any(|it| self.has_signed(it, &plain).is_some())
+        {
+            return check_dates(certificate, now);
+        }
+        let is_free = |it: &&CertificateDer<'_>| {
+            parse(it).is_ok_and(|it| matches!(it.get::<NameConstraints>(), Ok(None)))
+        };
+        verify(&roots, &Vec::from_iter(intermediates.iter().filter(is_free).cloned()))
+    }
 }
 
 impl ServerCertVerifier for Verifier {
@@ -95,21 +153,11 @@ impl ServerCertVerifier for Verifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let Some(roots) = &self.roots else { return Ok(ServerCertVerified::assertion()) };
-        let is_given = self.given.iter().any(|it| it == certificate);
-        if is_given {
-            check_dates(certificate, now)?;
-        } else {
-            let (parsed, algorithms) = (certificate.try_into()?, self.algorithms.all);
-            verify_server_cert_signed_by_trust_anchor(
-                &parsed,
-                roots,
-                intermediates,
-                now,
-                algorithms,
-            )?;
+        match self.given.iter().any(|it| it == certificate) {
+            true => check_dates(certificate, now)?,
+            false => self.check_issuer(certificate, intermediates, roots, now)?,
         }
-        // An issuer's constraints on names do not cover common names.
-        if self.checks_name && !(is_given && has_common_name(&parse(certificate)?, name)) {
+        if self.checks_name && !parse(certificate).is_ok_and(|it| has_common_name(&it, name)) {
             verify_server_name(&certificate.try_into()?, name)?;
         }
         Ok(ServerCertVerified::assertion())
