@@ -1,6 +1,7 @@
 //! Running a transaction's program for the host, which sends its statements to the database. See `block.rs`.
 //!
-//! A rehearsal keeps its machine between two statements, and holds no thread meanwhile.
+//! A rehearsal keeps its machine between two statements, and holds no thread meanwhile. One that has freed its machine makes
+//! another, and runs that on the answers that it has had.
 
 use std::any::Any;
 use std::fmt;
@@ -154,12 +155,10 @@ impl Rehearsal {
         if let Progress::Block(_, Some(paused)) = &self.progress { paused.bytes } else { 0 }
     }
 
-    /// Frees its machine at once.
-    pub fn give_up(&mut self) -> Cue {
+    pub fn free_machine(&mut self) {
         if let Progress::Block(_, kept) = &mut self.progress {
             *kept = None;
         }
-        Cue::TooLong
     }
 
     /// The arguments for [`Backstop::watch`](crate::Backstop::watch), if advancing it runs an owner's code.
@@ -171,10 +170,30 @@ impl Rehearsal {
 
     /// Runs to the next cue. A block that fails is rolled back, and the agent's real step then meets the same failure.
     pub fn advance(&mut self) -> Cue {
-        match catch_unwind(AssertUnwindSafe(|| self.next_cue())) {
+        match catch_unwind(AssertUnwindSafe(|| self.catch_up())) {
             Ok(Ok(cue)) => cue,
             Ok(Err(Dropped::Unfinished)) => Cue::TooLong,
             Ok(Err(_)) | Err(_) => Cue::RollBack,
+        }
+    }
+
+    fn catch_up(&mut self) -> Result<Cue, Dropped> {
+        let has_no_machine = matches!(self.progress, Progress::Block(_, None));
+        let earlier =
+            if has_no_machine { std::mem::take(&mut self.receipt.inputs) } else { Vec::new() };
+        let mut compared = 0;
+        loop {
+            let cue = self.next_cue()?;
+            let known = self.receipt.inputs.len().min(earlier.len());
+            let is_alike = self.receipt.inputs[compared..known] == earlier[compared..known];
+            match (earlier.get(known), cue) {
+                (None, cue) if is_alike => return Ok(cue),
+                (Some((asked, answer)), Cue::Statement(_)) if is_alike && *asked == self.asked => {
+                    self.answer(answer.clone())
+                }
+                _ => return Ok(Cue::TooLong),
+            }
+            compared = known + 1;
         }
     }
 
