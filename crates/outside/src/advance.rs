@@ -4,8 +4,9 @@
 //! the database. The connections limit the small ones. A large one needs as many bytes of an allowance, or one of a few *turns*.
 //!
 //! It never waits for those inside its transaction, because their holders may be waiting for its locks. It is rolled back, and
-//! begins again once it has a turn.
+//! begins again once it has a turn. Only to get back the memory of its own turn does it wait there, since no holder keeps that for long.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use futures_util::FutureExt;
@@ -47,6 +48,23 @@ impl Advance {
         rehearsal.attachment = Some(Box::new(self.turns.take(first).await));
     }
 
+    /// Awaits the database on the rehearsal's behalf.
+    pub(crate) async fn await_database<T>(
+        &self,
+        rehearsal: &mut Rehearsal,
+        work: impl Future<Output = T>,
+    ) -> T {
+        let mut work = pin!(work);
+        if turn_of(rehearsal).is_some() {
+            tokio::select! {
+                biased;
+                done = &mut work => return done,
+                () = self.turns.demand() => free_memory(rehearsal),
+            }
+        }
+        work.await
+    }
+
     /// Gives [`Cue::TooLong`] if the rehearsal needs a turn. Fails only if the host has dropped the task.
     pub(crate) async fn next_cue(
         &self,
@@ -56,7 +74,10 @@ impl Advance {
         if rehearsal.is_quick() {
             return Ok(((self.run)(&mut rehearsal), rehearsal));
         }
-        let has_turn = rehearsal.attachment.as_ref().is_some_and(|it| it.is::<Turn>());
+        if let Some(Turn { memory: memory @ None, .. }) = turn_of(&mut rehearsal) {
+            *memory = Some(self.turns.take_memory().await);
+        }
+        let has_turn = turn_of(&mut rehearsal).is_some();
         let tenant = rehearsal.owners_work().map(|(launch, _)| launch.tenant().into());
         let (run, turns, first, waiting_kib) =
             (self.run.clone(), self.turns.clone(), first.clone(), self.waiting_kib.clone());
@@ -75,12 +96,25 @@ impl Advance {
                 } else if let Some(turn) = turns.take(&first).now_or_never() {
                     rehearsal.attachment = Some(Box::new(turn));
                 } else {
-                    cue = rehearsal.give_up();
+                    rehearsal.free_machine();
+                    cue = Cue::TooLong;
                 }
             }
             let _ = sender.send((cue, rehearsal));
         };
         (self.spawn)(tenant.unwrap_or_default(), Box::new(task));
         advanced.await
+    }
+}
+
+fn turn_of(rehearsal: &mut Rehearsal) -> Option<&mut Turn> {
+    rehearsal.attachment.as_mut()?.downcast_mut()
+}
+
+/// If it has a turn.
+pub(crate) fn free_memory(rehearsal: &mut Rehearsal) {
+    if let Some(memory) = turn_of(rehearsal).and_then(|it| it.memory.take()) {
+        rehearsal.free_machine();
+        drop(memory);
     }
 }

@@ -318,7 +318,6 @@ fn a_slow_database_delays_no_large_block_on_another() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: large blocks")]
 fn a_slow_database_delays_no_large_block_on_a_node_with_one_turn() {
     write_beside_a_slow_database(1);
 }
@@ -345,8 +344,48 @@ fn write_beside_a_slow_database(node_gib: u64) {
             "do 'begin for i in 1..200 loop exit when (select count(*) from ledger) = {count}; perform pg_sleep(0.05); end loop; end'"
         );
         sql(&quick, &wait);
-        assert_eq!(lines(&quick), count, "known issue: large blocks share their turns");
+        assert_eq!(lines(&quick), count);
     }
+    sql(&slow, "delete from stock");
+    assert_eq!((cluster.results("slow").len(), lines(&slow)), (16, 16));
+}
+
+#[test]
+fn a_large_block_that_has_given_up_its_memory_goes_on_where_it_was() {
+    let cluster = Cluster::stopped(1, 2);
+    let (_data, _node) = start_small_node(&cluster, 1);
+    let postgres = Postgres::start().unwrap();
+    sql(&postgres, "create table ledger (line text); create sequence runs");
+    // Each binding has a right to a turn.
+    bind(&cluster, "depot-0", &postgres.url());
+    bind(&cluster, "depot-1", &format!("{}?connect_timeout=9", postgres.url()));
+    let program = "
+import time
+from waypoint import now, random, rebind
+def main(_):
+    lines = []
+    with rebind('db').transaction('read committed') as db:
+        document = b'x' * 150_000_000
+        for _ in range(3):
+            [row] = db.query(\"select nextval('runs'), pg_sleep(2.5)::text\")
+            lines.append(repr((row, now(), time.monotonic(), random(), len(document))))
+            db.execute('insert into ledger values ($1)', lines[-1])
+        document = None
+    return lines
+";
+    cluster.launch(program, "a", &launches(1, "depot-0"));
+    wait_until("it holds its memory", || sessions_that(&postgres, "wait_event = 'PgSleep'") != 0);
+    cluster.launch(program, "b", &launches(1, "depot-1"));
+    for line in
+        ["a", "b"].into_iter().flat_map(|it| cluster.results(it)[0].as_array().unwrap().clone())
+    {
+        let line = line.as_str().unwrap();
+        assert_eq!(
+            sql(&postgres, &format!("select count(*) from ledger where line = $${line}$$")),
+            1
+        );
+    }
+    assert_eq!((lines(&postgres), sql(&postgres, "select last_value from runs")), (6, json!(6)));
 }
 
 #[test]

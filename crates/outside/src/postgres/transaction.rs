@@ -23,7 +23,7 @@ use super::server::{Failure, Server, while_it_moves};
 use super::session::{Session, tag};
 use super::slots::USE_SLOT;
 use super::statement::too_much;
-use crate::Advance;
+use crate::advance::{Advance, free_memory};
 use crate::flaws::Flaws;
 
 /// What a transaction that writes has read is stored with it.
@@ -245,12 +245,17 @@ impl<'a> Transaction<'a> {
         }
         loop {
             match cue {
-                Cue::Statement(statement) => rehearsal.answer(self.perform(&statement).await?),
+                Cue::Statement(statement) => {
+                    let answer =
+                        advance.await_database(&mut rehearsal, self.perform(&statement)).await?;
+                    rehearsal.answer(answer)
+                }
                 Cue::Commit | Cue::RollBack if self.suspicions.is_trial() => {
                     return Err(Failure::Lost(HELD_UP.to_owned()));
                 }
                 Cue::Commit => {
                     self.statement_timeout = self.server.statement_timeout;
+                    free_memory(&mut rehearsal);
                     return self.finish(rehearsal).await;
                 }
                 Cue::RollBack => return Ok(Ending::Ended(rehearsal.into_receipt(None))),
