@@ -130,22 +130,26 @@ fn no_transaction_that_timed_out_commits_through_frozen_and_killed_leaders() {
 
 #[test]
 fn a_statement_that_timed_out_is_ended_at_the_server() {
-    let (cluster, postgres) = start(1);
-    let source = "
-from waypoint import rebind
-def main(agent):
-    try:
-        with rebind('db').transaction(deadline=2) as db:
-            db.execute('update stock set qty = 100')
-            db.execute('select pg_sleep(3600)')
-    except TimeoutError:
-        return rebind('db').execute('update stock set qty = qty + 1', deadline=3600)
-";
-    cluster.launch(source, "b", &launches(1, "depot-0"));
-    assert_eq!(
-        (cluster.results("b"), sql(&postgres, "select sum(qty) from stock")),
-        (vec![json!(3)], json!(3))
-    );
+    let site = Site::new(1, "create table stock as select 0 as qty");
+    let program = "
+    for naming in 'select', 'set local application_name = audit', \"select set_config('application_name', '', true)\":
+        try:
+            with db.transaction(deadline=2):
+                db.execute(naming)
+                db.execute('update stock set qty = 100')
+                db.execute('select pg_sleep(3600)')
+        except TimeoutError:
+            db.execute('update stock set qty = qty + 1', deadline=3600)
+    return value('(table stock)')";
+    assert_eq!(site.result(program), 3);
+}
+
+#[test]
+fn a_statement_that_outlasts_the_timeout_is_ended_although_its_block_has_renamed_it() {
+    let site = Site::new(1, "");
+    site.bind(&site.postgres.url(), 2);
+    let program = "return block('set local application_name = audit', 'set local statement_timeout = 0', 'select pg_sleep(3600)')";
+    assert_eq!(site.result(program), "57014");
 }
 
 #[test]

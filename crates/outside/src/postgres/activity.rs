@@ -1,9 +1,11 @@
-//! Looking at the transactions of other sessions, and ending them. Each is known by its tag.
+//! Looking at the transactions of other sessions, and ending them. Each is known by its tag, unless its program has renamed it.
+
+use std::sync::Arc;
 
 use tokio_postgres::types::ToSql;
 
 use super::inspection::OWN_PATH;
-use super::server::Failure;
+use super::server::{Failure, Server};
 use super::session::Session;
 use super::transaction::COMMIT;
 
@@ -24,6 +26,21 @@ const IS_OVERDUE: &str = "state = 'active' and wait_event_type is distinct from 
     and query_start < now() - current_setting('statement_timeout')::interval";
 /// A commit that waits for a lock, a disk or a replica may be past its triggers.
 const IS_AT_WORK: &str = "coalesce(wait_event_type, '') not in ('IO', 'IPC', 'Lock', 'LWLock')";
+
+/// Ends a transaction whose run is dropped, if a fence would not know it by its tag.
+pub struct Watchdog<'a>(pub Option<(&'a Arc<Server>, &'a Session)>);
+
+impl Drop for Watchdog<'_> {
+    fn drop(&mut self) {
+        let Some((server, session)) = self.0 else { return };
+        let Some(name) = session.connection.foreign_name() else { return };
+        let (server, process) = (server.clone(), session.process);
+        tokio::spawn(async move {
+            let other = Session::open(&server).await?;
+            server.in_time(other.end_transactions(&[name], Some(process))).await
+        });
+    }
+}
 
 impl Session {
     /// With a `process`, only if it is that server process's.

@@ -13,6 +13,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Notify;
 use tokio_postgres::{AsyncMessage, Socket};
 
+use super::session::is_the_drivers_name;
 use super::stream::TOO_LARGE;
 
 /// An idle connection says goodbye within this time. A busy one would first read all its answers, and keep its locks meanwhile.
@@ -31,6 +32,8 @@ struct Shared {
     was_warned: AtomicBool,
     /// It is locked while the socket is read, so whoever has had an answer also sees the change that came with it.
     has_other_encoding: Mutex<bool>,
+    /// Its `application_name`, as the server has last reported it.
+    name: Mutex<String>,
     is_utf8: bool,
 }
 
@@ -48,6 +51,10 @@ impl Connection {
                 let polled = socket.poll_message(context);
                 *has_other_encoding =
                     !matches!(socket.parameter("client_encoding"), Some("UTF8" | "UNICODE"));
+                socket
+                    .parameter("application_name")
+                    .unwrap_or_default()
+                    .clone_into(&mut shared.name.lock());
                 polled
             };
             let serving = async {
@@ -105,6 +112,12 @@ impl Connection {
     /// Whether the server no longer takes our texts for UTF-8.
     pub fn has_other_encoding(&self) -> bool {
         *self.0.has_other_encoding.lock()
+    }
+
+    /// The `application_name` that a program has given it, if any.
+    pub fn foreign_name(&self) -> Option<String> {
+        let name = self.0.name.lock();
+        (!is_the_drivers_name(&name)).then(|| name.clone())
     }
 
     pub fn close(&self) {

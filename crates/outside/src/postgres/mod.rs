@@ -41,6 +41,7 @@ use std::time::{Duration, Instant};
 use waypoint_place::outside::{AttemptResult, Binding, SlotRow};
 use waypoint_place::{Name, Script};
 
+use self::activity::Watchdog;
 use self::crashes::{CRASHES_MAX, Crashes};
 use self::server::{Failure, asks_for_another_run};
 pub use self::server::{Server, url_to_store};
@@ -154,7 +155,10 @@ impl Database {
                 _ => (crashes >= CRASHES_MAX).then(answer_to_crashes),
             };
             let transaction = Transaction::new(&self.server, &lease, warrant, script, &suspicions);
+            let mut watchdog = Watchdog(Some((&self.server, &lease)));
             let ending = transaction.run(start, advance).await;
+            watchdog.0 = None;
+            drop(watchdog);
             match &ending {
                 Err(Failure::Lost(_)) | Ok(Ending::InDoubt(_)) if lease.has_vanished() => {
                     self.crashes.note_loss(key, server_run)

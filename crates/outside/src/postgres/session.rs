@@ -66,6 +66,12 @@ pub fn tag(identity: u128, slot: &Slot) -> String {
     format!("waypoint {identity:032x} {}", slot.number)
 }
 
+/// Whether it is a tag, or the name of a session between two transactions.
+pub fn is_the_drivers_name(name: &str) -> bool {
+    let mut words = name.split(' ');
+    words.next() == Some("waypoint") && words.next().is_none_or(|identity| identity.len() == 32)
+}
+
 impl Session {
     pub async fn open(server: &Server) -> Result<Session, Failure> {
         let (client, socket, traffic) = server.connect().await?;

@@ -410,10 +410,15 @@ impl<'a> Transaction<'a> {
             && Box::pin(self.words.may_lead_to_dblink(self.server)).await.unwrap_or(false)
     }
 
+    /// Its `application_name`.
+    fn name(&self) -> String {
+        self.session.connection.foreign_name().unwrap_or_else(|| tag(self.identity, &self.slot))
+    }
+
     /// The server may not know that the connection is lost, so this ends the transaction from another one.
     /// Returns whether its statement had outrun the timeout.
     async fn abandon(&self) -> Result<bool, Failure> {
-        let (tag, process) = (tag(self.identity, &self.slot), self.session.process);
+        let (tag, process) = (self.name(), self.session.process);
         let ending = async {
             let other = Session::open(self.server).await?;
             let is_overdue = self.server.in_time(other.is_overdue(&tag, process)).await?;
@@ -427,7 +432,7 @@ impl<'a> Transaction<'a> {
 
     /// Asks the server about a late commit. No timeout applies to its triggers, so this cancels them.
     async fn is_still_committing(&self, has_triggers: bool) -> Result<bool, Failure> {
-        let (tag, other) = (tag(self.identity, &self.slot), Session::open(self.server).await?);
+        let (tag, other) = (self.name(), Session::open(self.server).await?);
         let is_overdue = self.server.in_time(other.is_overdue(&tag, self.session.process)).await?;
         if is_overdue && has_triggers {
             self.server.in_time(other.cancel_triggers(&tag, self.session.process)).await?;
