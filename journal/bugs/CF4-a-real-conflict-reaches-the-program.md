@@ -12,4 +12,7 @@ The reference says that a block runs again after a serialization failure, and th
 
 **Fix.** Once conflicts have lasted for ten timeouts, the driver asks the catalog for all that leads to `dblink`: functions, views, triggers, defaults, policies, partitions and cascades (`postgres/links.rs`). The conflict is raised only if the transaction's statements or parameters name one of those. A first fix asked only whether anything in the database led there, so an unrelated trigger brought the bug back. The case now has such a trigger. `a_transaction_that_always_conflicts_with_itself_gets_the_error` reaches `dblink` through a view, a trigger and two functions.
 
-**Cost, and what is left.** A new connection for each conflict after that time. Real conflicts still reach a transaction that names such an object, or whose role may not read the catalogs. A self-conflict through SQL that is kept in a table is tried for ever, as in release 0.4.
+**Cost, and what is left.** A new connection for each conflict after that time. Real conflicts still reach a transaction that names such an object, or whose role may not read the catalogs.
+
+**A bound for all other ways.** A self-conflict through SQL that is kept in a table was still tried for ever, and no catalog can show every such way. So any conflicts now reach the program once they have gone on, with no break, for fifty timeouts and at least five minutes.
+That is 25 minutes by default, and it also ends a real conflict that lasts so long. `conflicts_of_any_cause_end_after_fifty_timeouts`, in `postgres/server.rs`, is the test.

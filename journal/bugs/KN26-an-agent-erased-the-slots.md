@@ -16,3 +16,7 @@ It was a known issue. An independent tester (a model) reproduced it.
 
 **A second attempt.** We tried by hand to do without the cursor, by running the triggers with `set constraints all immediate`, inspecting, and then committing. A trigger that defers the constraints again, and queues another, still runs after the inspection.
 A last trigger of our own is no help, since its owner can replace its function. `a_deferred_trigger_that_closes_all_cursors_cannot_change_the_schema` is expected to fail.
+
+**Why `bind` does not refuse such a role.** Binding creates the schema as the bound role, so every plain binding owns it, and all would be refused. Refusing only a role that can also call `dblink` would refuse each database that merely has the extension, which release 0.4 accepts,
+and would miss `copy … to program` and untrusted languages. Nor can the driver take the rights away: an owner can always grant them back, and only another role can become the owner. An agent that opens a second connection with the owner's login is, to the server, the administrator.
+So there is no fix within one role. `a_role_that_owns_the_schema_cannot_change_it_through_a_second_connection` is expected to fail.

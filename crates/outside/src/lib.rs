@@ -60,6 +60,7 @@ impl Driver {
                     | database.crashes.forget_old()
                     | database.server.raised_conflicts.forget_old()
                     | database.server.doubtful_conflicts.forget_old()
+                    | database.server.all_conflicts.forget_old()
             }
         }
     }

@@ -123,7 +123,7 @@ impl Database {
         let (mut is_quick, mut conflict, mut kept) = (true, String::new(), None);
         let (mut suspicions, mut fatal_runs) = (Suspicions::default(), 0);
         let mut needs_turn = false;
-        for _ in 0..RUNS_MAX {
+        for run in 0..RUNS_MAX {
             // Any earlier run has certainly not committed.
             warrant.consent.give_back();
             // No connection need wait while a small agent is restored. A large one must not hold a turn without one.
@@ -160,6 +160,10 @@ impl Database {
             watchdog.0 = None;
             drop(watchdog);
             match &ending {
+                Err(Failure::Conflict(error)) if error.code().code().starts_with("40") => {
+                    suspicions.has_conflicted_for_too_long =
+                        self.server.is_conflict_endless(key, run)
+                }
                 Err(Failure::Lost(_)) | Ok(Ending::InDoubt(_)) if lease.has_vanished() => {
                     self.crashes.note_loss(key, server_run)
                 }

@@ -29,6 +29,10 @@ const TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// Several heartbeats.
 const SILENCE_MIN: Duration = Duration::from_secs(5);
+/// Nothing shows every way in which a transaction can conflict with itself. So any conflicts end it after so many times its binding's patience.
+const CONFLICT_PATIENCES: u32 = 5;
+/// Those of an attempt's first runs are common, and begin no streak.
+const USUAL_CONFLICTS: usize = 2;
 
 pub struct Server {
     config: Config,
@@ -41,6 +45,7 @@ pub struct Server {
     pub raised_conflicts: Flaws,
     /// Those that a transaction may or may not have brought on itself.
     pub doubtful_conflicts: Flaws,
+    pub all_conflicts: Flaws,
     pub first_turn: FirstTurn,
 }
 
@@ -131,8 +136,15 @@ impl Server {
             watcher: Watcher::default(),
             raised_conflicts: Flaws::new(PATIENCE_MIN),
             doubtful_conflicts: Flaws::new(binding.patience()),
+            all_conflicts: Flaws::new(binding.patience().saturating_mul(CONFLICT_PATIENCES)),
             first_turn: FirstTurn::default(),
         })
+    }
+
+    /// Counts a conflict in that run of an attempt, and returns whether the program is to get the next.
+    pub fn is_conflict_endless(&self, key: u128, run: usize) -> bool {
+        (run >= USUAL_CONFLICTS || self.all_conflicts.has_streak(key))
+            && self.all_conflicts.is_lasting(key, None, self.statement_timeout)
     }
 
     pub fn address(&self) -> String {
@@ -278,5 +290,18 @@ mod tests {
             let stored = url_to_store(&Binding::new(Kind::Postgres, given.to_owned())).await;
             assert_eq!(stored, Ok(format!("{given}{added}")));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn conflicts_of_any_cause_end_after_fifty_timeouts() {
+        let url = "postgresql://a@localhost/a?sslmode=disable".to_owned();
+        let server = Server::new(&Binding::new(Kind::Postgres, url)).unwrap();
+        let (began, mut runs) = (tokio::time::Instant::now(), 0);
+        while !server.is_conflict_endless(0, runs % 32) {
+            tokio::time::sleep(Duration::from_secs(20)).await;
+            server.all_conflicts.forget_old();
+            runs += 1;
+        }
+        assert_eq!(began.elapsed().as_secs(), 2 * 20 + 50 * 30);
     }
 }

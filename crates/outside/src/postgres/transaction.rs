@@ -84,6 +84,8 @@ pub struct Suspicions {
     pub seeks_json: bool,
     /// A statement has timed out in a wait, perhaps before the transaction's own lock timeout could end that.
     pub was_held_up: bool,
+    /// Whatever their cause, its conflicts have gone on for so long that the program is to get the next.
+    pub has_conflicted_for_too_long: bool,
 }
 
 impl Suspicions {
@@ -396,6 +398,9 @@ impl<'a> Transaction<'a> {
 
     /// Counts a conflict, and returns whether the transaction may have kept bringing them on itself for too long.
     async fn always_raises(&self, conflict: &DbError) -> bool {
+        if self.suspicions.has_conflicted_for_too_long {
+            return true;
+        }
         let Server { raised_conflicts, doubtful_conflicts, statement_timeout, .. } = self.server;
         let is_rollback = conflict.code().code().starts_with("40");
         let is_lasting = |streaks: &Flaws| streaks.is_lasting(self.key, None, *statement_timeout);
