@@ -22,7 +22,7 @@ psycopg 3 and the JDBC driver always send a `float8`, and leave the rounding to 
 ## How the driver knows
 
 The server infers `numeric` for such a use, and also accepts `money` there. `money` can be stored or cast as a `numeric`, but not added to one, compared with one, or passed to a function for one.
-It can be multiplied and divided, so a use beside `*` or `/` is left out first. That is exact, since the server has inferred the type from the use's direct neighbour.
+It can be multiplied and divided, so an operand of `*` or `/` is left out first. A first version also left out `2 * $1::numeric`, which an independent tester (a model) noticed. That is exact, since the server has inferred the type from the use's direct neighbour.
 
 This replaces the comparison of the result's columns before and after, and a round trip with it. A statement that does not convert a long float is now sent exactly as release 0.4 sent it.
 

@@ -906,6 +906,8 @@ fn a_float_keeps_its_digits_in_each_use_that_asks_for_a_numeric() {
     assert db.query("insert into sums values ($1) returning $1 as it, '$1' as text", long) == [{'it': long, 'text': '$1'}]
     rows = ', '.join(f'(${2 * row + 1}, to_jsonb(${2 * row + 2}))' for row in range(200))
     db.execute('insert into sums values ' + rows, *[long, 1 / 3] * 200)
+    for form in '2 * $1::numeric', '2 * ($1::numeric + 0)', '2 * ($1)::numeric', 'cast($1 as numeric) / 0.5':
+        assert value(f'({form})::numeric(20, 2)::text', long) == '24691357802469.12', form
     digits = '0.12345678901234567890123'
     assert value('jsonb_build_array($1, $1)::text', value(f"'{digits}'::jsonb")) == f'[{digits}, {digits}]'
     return value('(select count(*) from sums where total = 12345678901234.56)')"#;

@@ -67,7 +67,7 @@ impl<'p> Inference<'_, 'p> {
         }
         let mentions = Mentions::new(self.sql, self.parameters.len());
         let mut uses = Vec::from_iter(floats.into_iter().flat_map(|float| {
-            let spans = mentions.of(float).iter().filter(|it| !mentions.is_beside_a_product(it));
+            let spans = mentions.of(float).iter().filter(|it| !mentions.is_factor(it));
             spans.map(move |span| Use { float, span, is_real: false })
         }));
         let is_shared = |it: &Use| mentions.of(it.float).len() > 1;

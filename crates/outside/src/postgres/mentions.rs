@@ -31,12 +31,19 @@ impl<'a> Mentions<'a> {
         &self.spans[index]
     }
 
-    /// Whether `*` or `/` stands beside the mention, with nothing between them but parentheses.
-    pub fn is_beside_a_product(&self, span: &Range<usize>) -> bool {
-        let is_between = |it: char| it.is_whitespace() || "()".contains(it);
-        let (before, after) = (&self.code[..span.start], &self.code[span.end..]);
-        before.trim_end_matches(is_between).ends_with(['*', '/'])
-            || after.trim_start_matches(is_between).starts_with(['*', '/'])
+    /// Whether the mention itself, and not its cast, may be an operand of `*` or `/`.
+    pub fn is_factor(&self, span: &Range<usize>) -> bool {
+        let mut sides = (self.code[..span.start].trim_end(), self.code[span.end..].trim_start());
+        while let (Some(before), Some(after)) =
+            (sides.0.strip_suffix('('), sides.1.strip_prefix(')'))
+        {
+            sides = (before.trim_end(), after.trim_start());
+        }
+        let (before, after) = sides;
+        // `operator(pg_catalog.*)` is one too.
+        let is_spelled_out = after.get(..8).is_some_and(|it| it.eq_ignore_ascii_case("operator"));
+        let follows = before.trim_end_matches(')').trim_end().ends_with(['*', '/']);
+        follows && !after.starts_with("::") || after.starts_with(['*', '/']) || is_spelled_out
     }
 
     /// The statement with a further parameter in the place of each of those mentions.
@@ -80,12 +87,29 @@ mod tests {
     }
 
     #[test]
-    fn no_comment_or_parenthesis_hides_a_product() {
-        let sql = "values ('--', 3 * -- é\n ($1), $1 /* a */ / 2, 3 operator(pg_catalog.*) $1, /* b */ $1, $1::numeric * 2)";
-        let mentions = Mentions::new(sql, 1);
-        let found =
-            Vec::from_iter(mentions.of(0).iter().map(|it| mentions.is_beside_a_product(it)));
-        assert_eq!(found, [true, true, true, false, false]);
+    fn a_factor_is_told_from_a_cast_through_comments_and_parentheses() {
+        let is_factor = |sql: &str| {
+            let mentions = Mentions::new(sql, 1);
+            mentions.is_factor(&mentions.of(0)[0])
+        };
+        for sql in [
+            "'--', 3 * -- é\n (($1))",
+            "$1 /* a */ / 2",
+            "(2 * $1)::numeric",
+            "3 operator(*) $1",
+            "$1 OPERATOR(*) 3",
+        ] {
+            assert!(is_factor(sql), "{sql}");
+        }
+        for sql in [
+            "/* b */ $1",
+            "$1::numeric * 2",
+            "2 * $1::numeric",
+            "2 / ($1)::numeric",
+            "2 * cast($1 as numeric)",
+        ] {
+            assert!(!is_factor(sql), "{sql}");
+        }
     }
 
     #[test]
