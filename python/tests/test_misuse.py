@@ -130,3 +130,35 @@ else:
 def test_a_process_that_is_forked_beside_a_threads_call_can_use_the_client(cluster, method):
     script = FORKING_BESIDE_A_CALL.format(*method.split("."))
     assert subprocess.check_output([sys.executable, "-c", script]) == b"0\n"
+
+
+FORKING_AS_A_THREAD_ENDS = """
+import ctypes, os, threading, time
+from waypoint.client import Client
+
+# It stands for the lock that OpenSSL takes as a thread ends, when Python is done with the thread.
+libc, lock = ctypes.CDLL(None), ctypes.create_string_buffer(128)
+farewells = [
+    (libc.pthread_mutex_lock, lock),
+    (libc.usleep, ctypes.c_void_p(500_000)),
+    (libc.pthread_mutex_unlock, lock),
+]
+
+def work():
+    Client().table("depot-0", "inventory").add("count", 1)
+    for function, argument in farewells:
+        libc.pthread_key_create(ctypes.byref(key := ctypes.c_uint()), function)
+        libc.pthread_setspecific(key, argument)
+
+(thread := threading.Thread(target=work)).start()
+thread.join()
+time.sleep(0.1)
+if child := os.fork():
+    print(os.waitpid(child, 0)[1])
+else:
+    os._exit(libc.pthread_mutex_trylock(lock))
+"""
+
+
+def test_a_process_that_is_forked_as_a_thread_ends_inherits_no_lock_of_it(cluster):
+    assert subprocess.check_output([sys.executable, "-c", FORKING_AS_A_THREAD_ENDS]) == b"0\n"
