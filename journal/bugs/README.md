@@ -892,3 +892,24 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [DB6](DB6-the-vars-of-a-class-cannot-be-listed.md) | The `vars` of a class cannot be listed |
 | [FN4](FN4-false-alarms-in-the-night.md) | The night raised false alarms |
 | [KB9](KB9-a-sleeper-outlasts-the-doubt.md) | A restored agent sleeps for longer than the doubt lasts |
+| [CF10](CF10-a-plain-refusal-counts-as-a-repeat.md) | After `--ask-again`, a call that was only ever declined raises `InDoubt` |
+| [CF11](CF11-a-login-without-a-colon.md) | `https://token@host` sends a login that has no colon |
+| [CF12](CF12-a-renamed-transaction-is-not-ended.md) | A block that sets `application_name` is not ended at its deadline |
+| [CF9](CF9-a-third-times-three.md) | A long float beside a `numeric` is computed and compared as a decimal |
+| [CK1b](CK1b-a-small-leader-kept-its-place.md) | A small leader kept its place, and failed a large agent |
+| [DC1](DC1-status-outlasts-its-bound.md) | `status` can take 6.5 s |
+| [DC2](DC2-a-waiting-tick-keeps-an-old-ceiling.md) | A waiting tick keeps an older token's lower ceiling |
+| [EA1](EA1-a-past-loss-lets-one-depot-stop-every-schedule.md) | After a loss, one offline depot stops every schedule |
+| [EA2](EA2-an-empty-batch-fails-after-a-loss.md) | After a loss, every empty batch fails `results` |
+| [EA3](EA3-an-unknown-batch-succeeds-after-a-loss.md) | After a loss, the API says that an unknown batch has ended well |
+| [EA4](EA4-status-overlooks-a-nearly-full-disk.md) | `status` overlooks a nearly full disk |
+| [EB1](EB1-a-backup-sets-off-a-rewrite-that-fills-the-disk.md) | A backup sets off a rewrite that fills the disk |
+| [EB2](EB2-deleted-rows-keep-their-space-at-a-busy-node.md) | Deleted rows keep their space at a busy node |
+| [KB10](KB10-never-sent-yet-in-doubt.md) | A request that was never sent raises `InDoubt` |
+| [KB23](KB23-a-deadline-waits-for-the-database.md) | After a failover, a deadline waits for a database that is down |
+| [KB27](KB27-a-returning-node-got-a-detour.md) | The loss of a zone cost a write up to 4.6 s |
+| [KB28](KB28-a-slow-service-counts-more.md) | A service that is slow to notice requests counts more than its `rate` |
+| [KB8](KB8-effects-behind-a-foreign-view.md) | A read of a foreign view notifies, or writes on a third server |
+| [OV2](OV2-overload-from-many-batches.md) | Under overload, calls with deadlines all time out if each has a batch of its own |
+| [PR25b](PR25b-a-signed-certificate-with-only-a-common-name.md) | A signed certificate with no `subjectAltName` is refused |
+| [SS22](SS22-forty-versions.md) | Forty versions of a program filled a node |

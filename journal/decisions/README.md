@@ -456,3 +456,8 @@
 | [1143](1143-fetching-a-replica.md) | Fetching a replica before it runs |
 | [1180](1180-launches-go-out-by-home.md) | Launches go out by home |
 | [1103](1103-the-full-night-in-35-minutes.md) | The full real night in 35 minutes |
+| [1201](1201-earlier-figures.md) | The figures of f8aa2996, beside the first release |
+| [1210](1210-a-loss-recovery-goes-in-pages.md) | A loss recovery goes in pages |
+| [1211](1211-programs-are-linked-on-demand.md) | Programs are linked on demand |
+| [1220](1220-a-float-is-a-float8.md) | A float is a `float8`, except where it is itself stored or cast as a `numeric` |
+| [1221](1221-a-call-is-marked-when-its-host-is-ready.md) | A call is marked when its host is ready |
