@@ -58,7 +58,7 @@ pub struct Matches {
     pub rest: Option<Scope>,
     /// How many outcomes the batch has here.
     pub outcomes: u64,
-    /// This stand-in has had no room for some outcomes, so it cannot search those.
+    /// This stand-in has had no room for some outcomes, or does not know whether some launches pass the filter.
     pub lacks_some: bool,
     pub era: Era,
 }

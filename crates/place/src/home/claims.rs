@@ -23,9 +23,10 @@ use serde::{Deserialize, Serialize};
 use crate::agent::cancellation::Cancellation;
 use crate::agent::fingerprint::Fingerprint;
 use crate::agent::launch::KnownLaunch;
+use crate::agent::particulars::{attach_start, detach_start};
 use crate::common::ledger::Ledger;
 use crate::common::sizes;
-use crate::ids::{LaunchKey, Name, PlaceId, owner_of};
+use crate::ids::{LaunchKey, Name, PlaceId, Timestamp, owner_of};
 use crate::store::map::{Map, Value};
 use crate::store::shelf::{Shelf, Shelved};
 
@@ -51,7 +52,7 @@ pub struct Claim {
     pub home: PlaceId,
     /// Whether the home has accepted the launch. From then on the claim never changes.
     pub is_confirmed: bool,
-    /// The launch's arguments, in case the home is lost. They are dropped once its outcome has two copies.
+    /// The launch's arguments, labels and start, in case the home is lost. They are dropped once its outcome has two copies.
     pub arguments: Bytes,
     /// How the launch is known to have been cancelled, if at all.
     pub cancellation: Option<Cancellation>,
@@ -131,8 +132,13 @@ impl Claims {
         self.update(batch, id, |claim| std::mem::take(&mut claim.arguments).len()).unwrap_or(0)
     }
 
-    pub fn confirm(&mut self, key: &LaunchKey) {
-        self.update(&key.batch, &key.id, |claim| claim.is_confirmed = true);
+    pub fn confirm(&mut self, key: &LaunchKey, start: Option<Timestamp>) {
+        self.update(&key.batch, &key.id, |claim| {
+            let is_news = !std::mem::replace(&mut claim.is_confirmed, true);
+            if let Some(start) = start.filter(|_| is_news && !claim.arguments.is_empty()) {
+                claim.arguments = attach_start(start, &detach_start(&claim.arguments).1);
+            }
+        });
     }
 
     fn update<T>(

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use super::launch::{Launch, LaunchOption};
 use super::parts::{Parts, Whole};
 use crate::agent::labels::Labels;
-use crate::agent::particulars::Particulars;
+use crate::agent::particulars::{Particulars, detach_start};
 
 impl Launch {
     pub fn particulars(&self) -> Option<&Particulars> {
@@ -39,11 +39,20 @@ impl Launch {
 
     /// Takes arguments as a claim has them.
     pub(super) fn set_arguments(&mut self, claimed: &Bytes) {
-        self.short_arguments = Labels::detach_from(claimed);
-        let labels = Labels::attached_to(claimed);
+        self.short_arguments = self.take_attachments(claimed);
+    }
+
+    /// Takes the labels and the start that are attached to these arguments, and returns the JSON.
+    pub(crate) fn take_attachments(&mut self, claimed: &Bytes) -> Bytes {
+        let (start, labelled) = detach_start(claimed);
+        let labels = Labels::attached_to(&labelled);
         if !labels.is_empty() {
             self.edit_particulars(|it| it.labels = labels);
         }
+        if start.is_some() {
+            self.edit_particulars(|it| it.started_at = it.started_at.or(start));
+        }
+        Labels::detach_from(&labelled)
     }
 }
 

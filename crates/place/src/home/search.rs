@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::mailbox::Wants;
 use super::outcomes::{OutcomeList, OutcomeStore};
-use super::{Home, Launch};
+use super::{Home, Launch, Loss};
 use crate::agent::particulars::Particulars;
 use crate::agent::report::{Outcome, outcome_bytes};
 use crate::command::search::{Filter, Match, Matches, Progression, Scope, Search};
@@ -27,6 +27,8 @@ pub struct PendingSearch {
     shown: u64,
     lacks_some: bool,
     began: Option<Timestamp>,
+    last_ended: Option<Timestamp>,
+    is_stand_in: bool,
     era: Era,
 }
 
@@ -35,6 +37,8 @@ struct Page {
     launches: Vec<Match>,
     read_bytes: usize,
     found_bytes: usize,
+    /// A launch may or may not have started in time, and that has been lost with its home.
+    has_doubt: bool,
 }
 
 impl Home {
@@ -47,6 +51,8 @@ impl Home {
             shown: batch.map_or(0, |it| it.shown),
             lacks_some: batch.is_some_and(|it| !it.awaited.is_empty()),
             began: batch.and_then(|it| it.began),
+            last_ended: batch.and_then(|it| it.last_ended),
+            is_stand_in: self.loss != Loss::None,
             era: self.era,
             search,
         }
@@ -71,7 +77,7 @@ impl PendingSearch {
             launches: page.launches,
             rest,
             outcomes,
-            lacks_some: self.lacks_some,
+            lacks_some: self.lacks_some || page.has_doubt,
             era: self.era,
         }
     }
@@ -105,7 +111,7 @@ impl PendingSearch {
         for (position, outcome) in at.clone().zip(self.store.read(list).starting_at(at.start)) {
             page.read_bytes += outcome_bytes(&outcome);
             let is_shown = position < self.shown;
-            if self.admits(outcome.status(is_shown), outcome.particulars(), false) {
+            if self.admits(outcome.status(is_shown), outcome.particulars(), false, page) {
                 page.add(outcome.to_match(position, is_shown));
             }
             if page.is_full() {
@@ -117,22 +123,36 @@ impl PendingSearch {
 
     fn consider_record(&self, id: &Name, record: &Launch, page: &mut Page) {
         page.read_bytes += record.memory_bytes();
-        if self.admits(record.status(), record.particulars(), record.is_receiving()) {
+        if self.admits(record.status(), record.particulars(), record.is_receiving(), page) {
             page.add(record.to_match(id));
         }
     }
 
-    fn admits(&self, status: Progression, of: Option<&Particulars>, is_receiving: bool) -> bool {
+    fn admits(
+        &self,
+        status: Progression,
+        of: Option<&Particulars>,
+        is_receiving: bool,
+        page: &mut Page,
+    ) -> bool {
         let filter @ Filter { labels, since, .. } = &self.search.filter;
         let has_label = |(key, value): &(String, String)| {
             of.is_some_and(|it| it.labels.iter().any(|pair| pair == (key, value)))
         };
-        // A launch without a time is at least no older than its batch.
-        let started_at = of.and_then(|it| it.started_at).or(self.began);
-        filter.admits(status)
+        let passes_the_rest = filter.admits(status)
             && (is_receiving || !filter.is_receiving)
-            && started_at >= *since
-            && labels.iter().all(has_label)
+            && labels.iter().all(has_label);
+        match of.and_then(|it| it.started_at) {
+            _ if !passes_the_rest || since.is_none() => passes_the_rest,
+            None if self.is_stand_in => {
+                let has_ended = matches!(status, Progression::Done | Progression::Failed);
+                let ended_at = of.and_then(|it| it.ended_at).or(self.last_ended);
+                page.has_doubt |= !has_ended || ended_at >= *since;
+                false
+            }
+            // A launch from before version 15 is at least no older than its batch.
+            started_at => started_at.or(self.began) >= *since,
+        }
     }
 }
 

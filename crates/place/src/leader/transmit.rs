@@ -18,7 +18,7 @@ use super::clock::SteadyClock;
 use super::window::Windows;
 use crate::agent::resident::{Clocks, Wait};
 use crate::common::tenant::{BatchTag, OwnerCounts, Tenant};
-use crate::common::version::Options;
+use crate::common::version::{Options, VERSION_16};
 use crate::handoff::letter::Letter;
 use crate::handoff::message::{Advice, Body, Cargo, CargoKind, Message};
 use crate::home::Verdict;
@@ -388,7 +388,12 @@ impl Leader {
             }
             Some(Item::Launch(claimed)) => {
                 let key = &claimed.launch.terms.launch;
-                self.waiting_clients.handle_verdict(key, verdict, &mut self.outputs)
+                self.waiting_clients.handle_verdict(key, verdict, &mut self.outputs);
+                // The claim notes when the launch has started.
+                let (state, clock) = (self.draft.state(), self.clock.now());
+                if state.version >= VERSION_16 && clock.since(state.clock).as_millis() > 0 {
+                    self.draft.change_without_urgency(Change::Clock(clock), context);
+                }
             }
             Some(Item::Outcomes(consignment)) => self.hear_of_consignment(
                 context,

@@ -42,10 +42,13 @@ impl State {
 
     pub(super) fn settle_claim(&mut self, claimed: &ClaimedLaunch, verdict: Verdict) {
         let key = &claimed.launch.terms.launch;
+        // A lost home has given no verdict, so it may have accepted the launch long ago.
+        let is_lost = self.loss_recovery.is_lost(claimed.launch.terms.home);
+        let start = self.start_for_claims().filter(|_| !is_lost);
         let Some(registrar) = self.homes.get_mut(&claimed.registrar) else { return };
         // The batch may have been forgotten meanwhile, and the claim with it.
         match verdict {
-            Verdict::Accepted => registrar.claims.confirm(key),
+            Verdict::Accepted => registrar.claims.confirm(key, start),
             Verdict::Refused(_) => {
                 registrar.claims.remove(key);
                 if !self.has_own_claims_in(&key.batch) {

@@ -571,7 +571,10 @@ fn a_launch_gets_a_witness_when_its_registrar_retires_into_its_home() {
     world.retire(REGISTRAR, A);
     world.pass(1.0);
     let known: Vec<_> = world.state(B).known_launches().collect();
-    assert!(matches!(&known[..], [launch] if launch.arguments == r#"["order 17"]"#), "{known:?}");
+    assert!(
+        matches!(&known[..], [launch] if launch.arguments.ends_with(br#"["order 17"]"#)),
+        "{known:?}"
+    );
 }
 
 #[test]
