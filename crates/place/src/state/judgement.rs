@@ -193,6 +193,7 @@ impl State {
         lost_place: PlaceId,
         events: &mut Vec<Event>,
     ) {
+        self.restore_particulars(at, key);
         let Some(home) = self.homes.get_mut(&at) else { return };
         let is_awaited = home.promised.get(key).is_some_and(|it| Some(*it) > trust_of(home, key));
         let is_promised_by_witness = has_witness(home, key);

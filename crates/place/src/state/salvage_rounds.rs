@@ -219,6 +219,9 @@ impl State {
         let mut parts = Parts { era, clock, has_program, committed, confirmed, all, bytes };
         let is_lost = |id| matches!(directory.standing(id), Standing::Lost { .. });
         let next = self.fill_round(&mut parts, &is_lost, term, from.0).map(SalvageCursor);
+        if next.is_none() {
+            self.salvage_particulars(&mut parts, directory);
+        }
         let commands = parts.all.into_iter().flat_map(|((home, ..), (parts, _))| {
             parts.into_iter().map(move |part| (home, Command::SalvageOutcomes(Box::new(part))))
         });
