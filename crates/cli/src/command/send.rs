@@ -32,9 +32,9 @@ impl Send {
         let value = Json::parse(&text).map_err(|problem| not_json(problem.message))?;
         named.with_client(async |client| {
             client.send(&self.batch, &self.id, value).await.map_err(|error| match error.code() {
-                Some(Code::LaunchEnded | Code::NoSuchLaunch | Code::Forgotten) => {
-                    Error::Work(error.to_string())
-                }
+                Some(
+                    Code::LaunchEnded | Code::OutcomeUnknown | Code::NoSuchLaunch | Code::Forgotten,
+                ) => Error::Work(error.to_string()),
                 _ => error.into(),
             })
         })

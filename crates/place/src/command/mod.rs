@@ -171,6 +171,10 @@ pub enum Command {
     /// `Schedule`. It needs format 15.
     Schedule(Box<crate::schedules::ScheduleCommand>),
     Registry(Box<RegistryCommand>),
+    /// `Done`, from any place. Like `Witness`, for a message that this home has taken. It needs format 16.
+    KeepReceipt(PlaceId, Box<crate::agent::sent::OwnerMessage>),
+    /// `Done`, if the place has been told of this message by `KeepReceipt`. It needs format 16.
+    FindReceipt(Box<crate::agent::sent::OwnerMessage>),
 }
 
 /// A command that changes nothing, and whose reply may be large. All but `Rows` mean what the

@@ -15,8 +15,23 @@ impl Home {
         self.senders.get(&(list, message.channel())).copied()
     }
 
+    pub(crate) fn has_had(&self, message: &OwnerMessage) -> bool {
+        self.last_number_of(message) == Some(message.number)
+            || self.run_with(message, message.number).is_some()
+    }
+
+    /// For a launch of another home. Receipts may come in any order.
+    pub(crate) fn note_receipt(&mut self, message: &OwnerMessage, version: u8) {
+        self.batch_mut(&message.launch.batch);
+        if self.last_number_of(message) < Some(message.number) {
+            self.note_arrival(message, version);
+        } else if !self.has_had(message) {
+            self.set_sender(message, run_key(message, message.number), message.number);
+        }
+    }
+
     /// The key of the run of this message's sender that has the number.
-    pub(crate) fn run_with(&self, message: &OwnerMessage, number: u64) -> Option<u128> {
+    fn run_with(&self, message: &OwnerMessage, number: u64) -> Option<u128> {
         let list = self.batch(&message.launch.batch)?.outcomes.number;
         let from = run_key(message, number);
         let (key, last) = self.senders.group(list, from).next()?;

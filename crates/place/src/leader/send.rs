@@ -4,15 +4,19 @@
 //! launch and sender, so it knows a repeat. It keeps them until the batch is forgotten, because a message often
 //! ends its launch, and the repeat must still succeed. They belong to the home, and not to a session of the
 //! place, so that a successor has them too.
-
-use std::cmp::Ordering;
+//!
+//! A message is acknowledged only once a second place has a *receipt*, which is its sender and its number. Loss recovery
+//! leaves those where they are. The launch ends with its lost home, and a repeat that its stand-in refuses looks for one.
 
 use super::Leader;
 use super::command::CommandResult;
 use super::room::Lack;
+use crate::agent::launch::KnownLaunch;
 use crate::agent::sent::OwnerMessage;
 use crate::command::{Rejection, Reply};
 use crate::common::sizes;
+use crate::common::version::VERSION_16;
+use crate::handoff::letter::Letter;
 use crate::host::Context;
 use crate::ids::PlaceId;
 use crate::record::Change;
@@ -26,13 +30,8 @@ impl Leader {
     ) -> CommandResult {
         let key = &message.launch;
         let home = self.draft.state().home_for(at, &key.batch)?;
-        match home.last_number_of(&message).map(|last| message.number.cmp(&last)) {
-            Some(Ordering::Equal) => return Ok(Reply::Done),
-            Some(Ordering::Less) => {
-                let run = home.run_with(&message, message.number);
-                return run.map(|_| Reply::Done).ok_or(Rejection::Superseded);
-            }
-            Some(Ordering::Greater) | None => {}
+        if home.last_number_of(&message) >= Some(message.number) {
+            return home.has_had(&message).then_some(Reply::Done).ok_or(Rejection::Superseded);
         }
         match home.whole_launch(key) {
             Some(launch) => launch.check_owner_message(&message.json)?,
@@ -43,6 +42,30 @@ impl Leader {
         self.draft.change(Change::Clock(self.clock.now()));
         self.draft.change(Change::Send { home: at, message });
         Ok(Reply::Done)
+    }
+
+    pub(super) fn keep_receipt(
+        &mut self,
+        home: PlaceId,
+        message: Box<OwnerMessage>,
+    ) -> CommandResult {
+        let (at, version) = (self.draft.state().id, self.draft.state().version);
+        if version < VERSION_16 {
+            return Err(Rejection::Busy);
+        }
+        let known = KnownLaunch::with_mail(message.launch.clone(), home);
+        self.draft.change(Change::Read {
+            at,
+            from: at,
+            letter: Letter::Copies(vec![known]).into(),
+        });
+        self.draft.change(Change::Receipt(message));
+        Ok(Reply::Done)
+    }
+
+    pub(super) fn find_receipt(&self, message: &OwnerMessage) -> CommandResult {
+        let is_found = self.draft.state().homes.values().any(|home| home.has_had(message));
+        is_found.then_some(Reply::Done).ok_or(Rejection::NoSuchLaunch)
     }
 
     /// Whether something of this size that comes from outside may be added to what the owner holds.

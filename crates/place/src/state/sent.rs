@@ -26,4 +26,12 @@ impl State {
             launch.take_owner_message(message.json, effects)
         });
     }
+
+    pub(super) fn keep_receipt(&mut self, message: &OwnerMessage) {
+        let (key, version) = (&message.launch, self.version);
+        // If the launch's home is here by now, it knows what it has taken.
+        if !self.forgotten.contains(&key.batch) && !self.home_mut(self.id).has_record_of(key) {
+            self.home_mut(self.id).note_receipt(message, version);
+        }
+    }
 }

@@ -158,3 +158,26 @@ fn a_message_on_its_way_from_a_lost_home_is_salvaged() {
     crate::launches::salvage(&mut world, &replica, 1);
     assert_eq!(crate::leftovers::leftovers_of(&mut world, A, "a"), ["Message 17"]);
 }
+
+#[test]
+fn a_second_place_knows_exactly_the_messages_of_which_it_has_receipts() {
+    let mut world = World::new();
+    launch(&mut world, A, "a", "def main(_): receive()");
+    let receipt = |id: &str, number| {
+        let launch = LaunchKey { id: id.into(), ..the_launch() };
+        Box::new(OwnerMessage { launch, sender: "clerk".into(), number, json: "".into() })
+    };
+    let numbers = [5, 6, 2, 9, 8, 6, 3];
+    for number in numbers {
+        assert_eq!(world.ask(B, Command::KeepReceipt(A, receipt("a", number))), Reply::Done);
+    }
+    world.flush(B);
+    lose(&mut world, &[A]);
+    let mut has =
+        |id, number| world.ask(B, Command::FindReceipt(receipt(id, number))) == Reply::Done;
+    (0..12).for_each(|number| assert_eq!(has("a", number), numbers.contains(&number), "{number}"));
+    assert!(!has("b", 5));
+    world.pass(5.0);
+    assert_eq!(world.ask(B, Command::Forget("batch".into())), Reply::Done);
+    assert_eq!(world.state(B).usage().total_bytes, 0);
+}

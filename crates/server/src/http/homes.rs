@@ -74,8 +74,8 @@ impl Call {
         let home = self.find_home(&launch).await?;
         let known =
             KnownLaunch { cancellation: Some(reason), ..KnownLaunch::new(launch.clone(), home) };
-        let mut reply =
-            self.ask_with_witness(Command::cancelling(launch.clone(), reason), known).await?;
+        let command = Command::cancelling(launch.clone(), reason);
+        let mut reply = self.ask_with_witness(home, command, Command::Witness(known)).await?;
         while let Reply::Unheard(places) = reply {
             if Instant::now() + pause >= deadline {
                 if places.is_empty() {
@@ -99,22 +99,22 @@ impl Call {
     }
 
     /// Gives a command to a launch's home. That may be lost before the launch's agents hear of it, so a second
-    /// place must keep what is now `known`. The home's stand-in then learns it from there.
+    /// place must be told too. The home's stand-in then learns it from there.
     ///
     /// Returns the home's reply.
     pub async fn ask_with_witness(
         &self,
+        home: PlaceId,
         command: Command,
-        known: KnownLaunch,
+        for_witness: Command,
     ) -> Result<Reply, Problem> {
-        let home = known.home;
         loop {
             let directory = self.directory();
             let reply = self.ask(home, command.clone()).await?;
             let others = directory.witnesses_of(directory.resolve(home)).into_iter().zip(0..);
             let tell = async |(place, turn)| {
                 sleep(WITNESS_INTERVAL * turn).await;
-                self.ask(place, Command::Witness(known.clone())).await
+                self.ask(place, for_witness.clone()).await
             };
             let telling: Vec<_> = others.map(|other| Box::pin(tell(other))).collect();
             if !telling.is_empty() {
