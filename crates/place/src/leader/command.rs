@@ -260,6 +260,8 @@ impl Leader {
             }
             Command::Outside(command) => return self.perform_outside(context, at, *command),
             Command::Send(message) => return self.take_owner_message(context, at, message),
+            Command::KeepReceipt(home, message) => return self.keep_receipt(home, message),
+            Command::FindReceipt(message) => return self.find_receipt(&message),
             Command::Cancel(launch) => return self.cancel_launch(context, at, launch, Requested),
             Command::Kill(Kill::Launch(it)) => return self.cancel_launch(context, at, it, Killed),
             Command::CancelBatch(batch) => return self.cancel_batch(batch, Requested),

@@ -234,6 +234,8 @@ pub enum Change {
     Walk {
         bytes_max: u64,
     },
+    /// Another home has taken this message, which has no value here. It needs format 16.
+    Receipt(Box<crate::agent::sent::OwnerMessage>),
 
     /// Does nothing. It stays last, so that it changes no other variant's number.
     #[cfg(feature = "trial-version")]

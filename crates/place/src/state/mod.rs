@@ -25,6 +25,7 @@ mod outbox;
 mod outcome_copies;
 pub mod outside;
 mod parked;
+mod particulars;
 mod queue;
 mod registry;
 pub mod residents;
@@ -386,6 +387,7 @@ impl State {
             Change::Claim { registrar, launch } => self.claim(registrar, launch, events),
             Change::Outside(change) => self.apply_outside(*change, events),
             Change::Send { home, message } => self.take_owner_message(home, *message, events),
+            Change::Receipt(message) => self.keep_receipt(&message),
             Change::ChooseWitness(place) => self.choose_witness(place, events),
             Change::Salvage { registrar, launches } => self.salvage(registrar, launches, events),
             Change::SalvageOutcomes { home, salvaged } => {
