@@ -53,6 +53,9 @@ pub struct Leftover {
     pub kind: LeftoverKind,
     /// The agent that a message was for, or that anything else is from.
     pub agent: String,
+    /// Only a replica of a lost place had it, so it may come from a step that never took effect.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unconfirmed: bool,
     /// Those of a state. Anything else is one frame, whose first variable is named after the kind.
     pub frames: Vec<Frame>,
 }

@@ -32,13 +32,16 @@ pub fn describe_failures_as(outcome: &Outcome, agent: Option<&str>) -> Option<St
 
 fn describe_leftovers(Leftovers { items, complete }: &Leftovers) -> String {
     let mut text = String::new();
-    for Leftover { kind, agent, frames } in items {
+    for Leftover { kind, agent, unconfirmed, frames } in items {
         text += &match kind {
             LeftoverKind::Message => format!("Left over: a message for {agent}.\n"),
             LeftoverKind::Result => format!("Left over: what {agent} returned.\n"),
             LeftoverKind::State => format!("Left over: the last state of {agent}.\n"),
             LeftoverKind::Output => "Left over: output that a lost place had.\n".to_owned(),
         };
+        if *unconfirmed {
+            text += "It is unconfirmed, and may come from a step that never took effect.\n";
+        }
         text.extend(frames.iter().map(|frame| match kind {
             LeftoverKind::State => describe_variables(frame),
             _ => list_variables(frame),

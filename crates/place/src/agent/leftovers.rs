@@ -112,10 +112,17 @@ impl Leftovers {
         (window.kept.into(), window.written.saturating_sub(window.to) as u64)
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Leftovers> {
+    /// Also gives how many of the first items are confirmed. Only the replica of a lost place had the others, and its last
+    /// steps may never have been committed.
+    pub fn decode(bytes: &[u8]) -> Option<(Leftovers, usize)> {
         let all: Vec<Leftovers> = postcard::from_bytes(bytes).ok()?;
         let is_partial = all.iter().any(|each| each.is_partial);
-        Some(Leftovers { is_partial, ..all.into_iter().flat_map(|each| each.items).collect() })
+        // An earlier release leaves out the outcome's own if there are none.
+        let is_own =
+            |it: &&Leftover| matches!(it.kind, LeftoverKind::Message | LeftoverKind::Result);
+        let confirmed = all.first().map_or(0, |it| it.items.iter().take_while(is_own).count());
+        let all = all.into_iter().flat_map(|each| each.items).collect();
+        Some((Leftovers { is_partial, ..all }, confirmed))
     }
 }
 

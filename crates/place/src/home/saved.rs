@@ -63,6 +63,7 @@ impl Home {
     }
 
     /// The leftovers of a launch that has ended. If it has suffered no loss, only those of its outcome count.
+    /// Those come first, even if there are none, and then what the replicas of lost places had.
     pub fn leftovers(&self, LaunchKey { batch, id }: &LaunchKey) -> Vec<Arc<Leftovers>> {
         let outcomes = self.outcomes(batch);
         let Some((batch, outcome)) = self.batch(batch).zip(outcomes.get(id)) else {
@@ -70,6 +71,7 @@ impl Home {
         };
         let counts = |origin| origin == Origin::Outcome || outcome.has_suffered_a_loss();
         let salvaged = self.salvaged_leftovers(batch, id).filter(|it| counts(it.origin));
-        outcomes.leftovers(id).into_iter().chain(salvaged.map(|it| it.leftovers)).collect()
+        let own = outcomes.leftovers(id).unwrap_or_default();
+        [own].into_iter().chain(salvaged.map(|it| it.leftovers)).collect()
     }
 }

@@ -13,6 +13,10 @@ use crate::room::little_memory;
 use crate::world::{A, B, HOME, World, failures, the_launch};
 
 fn read(world: &mut World, home: PlaceId, id: &str) -> Leftovers {
+    read_with_count_of_confirmed(world, home, id).0
+}
+
+fn read_with_count_of_confirmed(world: &mut World, home: PlaceId, id: &str) -> (Leftovers, usize) {
     let mut bytes = Vec::new();
     loop {
         let (child, from) = (Some(InspectQuery::LEFTOVERS), bytes.len() as u64);
@@ -319,4 +323,17 @@ def main(_):
         assert_eq!(leftovers(&mut world, A), expected);
         assert_eq!(read(&mut world, A, "a").is_partial, !kept);
     }
+}
+
+#[test]
+fn only_what_a_lost_replica_has_brought_is_unconfirmed() {
+    let mut world = launched(A, "def main(_):\n    send(me(), 18)\n    sleep(3600)\n");
+    let replica = world.state(A).clone();
+    lose(&mut world, &[A]);
+    salvage(&mut world, &replica, 1);
+    let (all, confirmed) = read_with_count_of_confirmed(&mut world, A, "a");
+    assert_eq!((all.items().len(), confirmed), (2, 0));
+    launch(&mut world, B, "b", "def main(_):\n    send(me(), 17)\n    1 / 0\n");
+    world.pass(5.0);
+    assert_eq!(read_with_count_of_confirmed(&mut world, B, "b").1, 1);
 }

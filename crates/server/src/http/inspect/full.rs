@@ -14,11 +14,12 @@ use tokio::time::Instant;
 use waypoint_api::{self as api, Code, Problem, State, owner_of_batch};
 use waypoint_machine::{Encoding, FrameReport, Program, ProgramHash, SavedState};
 use waypoint_place::{
-    Address, Command, InspectQuery, LaunchKey, LeftoverKind, Leftovers, PlaceId, Reply, View,
-    unmetered_time,
+    Address, AgentId, Command, InspectQuery, LaunchKey, LeftoverKind, Leftovers, PlaceId, Reply,
+    View, unmetered_time,
 };
 
 use crate::backstop::{OPERATOR, isolate_within};
+use crate::http::agent_ids::AgentIds;
 use crate::http::body::on_a_thread;
 use crate::http::gateway::{Call, unexpected};
 use crate::http::outcomes;
@@ -103,12 +104,17 @@ impl<'a> Reader<'a> {
     }
 
     /// The leftovers of a launch that has ended, if it has any. `is_whole` is false if more may have been lost.
-    pub async fn leftovers(&mut self, is_whole: bool) -> Result<Option<api::Leftovers>, Problem> {
+    pub async fn leftovers(
+        &mut self,
+        reported: Vec<AgentId>,
+        is_whole: bool,
+    ) -> Result<Option<api::Leftovers>, Problem> {
         let turn = self.call.gateway.renderer.clone().acquire_owned().await;
         let unshown = Some(api::Leftovers { items: Vec::new(), complete: false });
         let Some(bytes) = self.fetch_leftovers().await? else { return Ok(unshown) };
         let time = unmetered_time(EXPANDED_BYTES_BASE / EXPANSION_MAX + bytes.len());
-        let Some(all) = on_a_thread(move || Ok(Leftovers::decode(&bytes))).await? else {
+        let Some((all, confirmed)) = on_a_thread(move || Ok(Leftovers::decode(&bytes))).await?
+        else {
             return Ok(unshown);
         };
         let (count, is_whole) = (all.items().len(), is_whole && !all.is_partial);
@@ -120,7 +126,8 @@ impl<'a> Reader<'a> {
             None => None,
         };
         let bytes_max = ANSWER_BYTES_MAX.saturating_sub(self.text_bytes);
-        let render = move || render_leftovers(&all, program.as_ref(), bytes_max);
+        let ids = AgentIds::among(all.items().iter().map(|it| it.agent).chain(reported));
+        let render = move || render_leftovers(&all, confirmed, &ids, program.as_ref(), bytes_max);
         let time = time + TIME_PER_LEFTOVER.saturating_mul(count as u32);
         let items = self.render(turn, time, render).await?.unwrap_or_default();
         Ok(Some(api::Leftovers { complete: is_whole && items.len() == count, items }))
@@ -231,11 +238,13 @@ fn text_bytes(frames: &[FrameReport]) -> usize {
 /// Those that can be shown, until their text passes `bytes_max`.
 fn render_leftovers(
     all: &Leftovers,
+    confirmed: usize,
+    ids: &AgentIds,
     program: Option<&Arc<Program>>,
     bytes_max: usize,
 ) -> Vec<api::Leftover> {
     let (mut items, mut bytes) = (Vec::new(), 0);
-    for item in all.items() {
+    for (position, item) in all.items().iter().enumerate() {
         let saved = item.state();
         let expanded_bytes =
             EXPANDED_BYTES_BASE / all.items().len() + EXPANSION_MAX * saved.bytes.len();
@@ -257,7 +266,8 @@ fn render_leftovers(
         }
         bytes += ITEM_BYTES + text_bytes(&frames);
         let frames = frames.into_iter().map(outcomes::frame).collect();
-        items.push(api::Leftover { kind, agent: outcomes::agent_id(item.agent), frames });
+        let (agent, unconfirmed) = (ids.of(item.agent), position >= confirmed);
+        items.push(api::Leftover { kind, agent, unconfirmed, frames });
         if bytes > bytes_max {
             break;
         }
