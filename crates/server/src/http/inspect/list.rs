@@ -10,14 +10,14 @@ use axum::extract::Query;
 use axum::http::Version;
 use bytes::Bytes;
 use futures_util::future::join_all;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::JoinSet;
 use waypoint_api::{self as api, Code, ListLine, ListedLaunch, Problem, name_some};
 use waypoint_place::{
     BatchChoice, Command, Era, Filter, InspectQuery, Match, Matches, Name, PlaceId, Progression,
-    Reply, Scope, Search, Tally, Timestamp, View,
+    Reply, Scope, Search, Standing, Tally, Timestamp, View,
 };
 use wildmatch::WildMatch;
 
@@ -46,6 +46,8 @@ struct Lister {
     /// How many more launches are wanted.
     wanted: tokio::sync::watch::Sender<u64>,
     gaps: Mutex<Gaps>,
+    /// The batches of which launches have been sent, each with one of its homes.
+    begun: Mutex<BTreeMap<Name, PlaceId>>,
 }
 
 /// The homes whose launches may be missing.
@@ -60,8 +62,8 @@ struct Gaps {
 struct Shelf<'a> {
     home: PlaceId,
     batch: &'a Name,
-    /// That of its first page. A later one makes the positions of outcomes mean something else.
-    era: Option<Era>,
+    /// The home's, when it was asked for its tally. In a later one, the positions of outcomes mean something else.
+    era: Era,
 }
 
 /// Stream the launches that pass a filter, in any order. If the list is not whole, its last line says so.
@@ -94,6 +96,7 @@ pub async fn list(
         sender,
         wanted: tokio::sync::watch::Sender::new(search.limit.unwrap_or(u64::MAX)),
         gaps: Mutex::default(),
+        begun: Mutex::default(),
     };
     // As a task, it does not let its questions time out while the client is slow. It ends if the client hangs up.
     let mut task = JoinSet::new();
@@ -106,16 +109,52 @@ impl Lister {
     async fn run(self) {
         let mut wanted = self.wanted.subscribe();
         let patterns = stream::iter(0..self.patterns.len()).map(Ok);
+        let listing =
+            patterns.try_for_each_concurrent(PATTERNS_AT_ONCE, |it| self.list_pattern(it));
         let listed = tokio::select! {
             biased;
             _ = wanted.wait_for(|it| *it == 0) => return,
-            listed = patterns.try_for_each_concurrent(PATTERNS_AT_ONCE, |it| self.list_pattern(it)) => listed,
+            listed = listing.and_then(|()| self.check_none_is_forgotten()) => listed,
         };
         if *self.wanted.borrow() > 0
             && let Some(gap) = self.gap(listed.err())
         {
             let _ = self.sender.send(line(&gap).into()).await;
         }
+    }
+
+    /// A batch is listed whole or not at all. Every home refuses searches before any frees the batch, so one can tell.
+    async fn check_none_is_forgotten(&self) -> Result<(), Problem> {
+        let begun = std::mem::take(&mut *self.begun.lock());
+        let check = async |(batch, home): (Name, PlaceId)| {
+            if self.gaps.lock().silent.contains(&home) {
+                return Ok(());
+            }
+            let shelf = Shelf { home, batch: &batch, era: self.era_of(home) };
+            match self.list_page(shelf, Scope::Outcomes(0..0), |_| false).await {
+                Err(problem) if problem.code == Code::Forgotten => {
+                    let name = self.call.own_name(&batch);
+                    let message = format!(
+                        "the list may lack launches of `{name}`, which was forgotten meanwhile"
+                    );
+                    Err(Problem::new(Code::Forgotten, message))
+                }
+                checked => self.note_gap(home, checked.map(drop)),
+            }
+        };
+        stream::iter(begun).map(Ok).try_for_each_concurrent(PAGES_AT_ONCE, check).await
+    }
+
+    /// Passes on any error that does not merely leave out this home.
+    fn note_gap(&self, home: PlaceId, listed: Result<(), Problem>) -> Result<(), Problem> {
+        match listed {
+            Err(problem) if problem.code.is_transient() => _ = self.gaps.lock().silent.insert(home),
+            Err(problem) if problem.code == Code::PlaceLost => {
+                _ = self.gaps.lock().lost.insert(home)
+            }
+            listed => listed?,
+        }
+        Ok(())
     }
 
     fn gap(&self, problem: Option<Problem>) -> Option<ListLine> {
@@ -144,15 +183,7 @@ impl Lister {
             let _room = self.call.reserve_readers(homes.len(), future_bytes).await?;
             let listed = join_all(homes.iter().map(|home| self.list_home(*home, index))).await;
             for (home, listed) in homes.into_iter().zip(listed) {
-                match listed {
-                    Err(problem) if problem.code.is_transient() => {
-                        _ = self.gaps.lock().silent.insert(home)
-                    }
-                    Err(problem) if problem.code == Code::PlaceLost => {
-                        _ = self.gaps.lock().lost.insert(home)
-                    }
-                    listed => listed?,
-                }
+                self.note_gap(home, listed)?;
             }
         }
         Ok(())
@@ -163,22 +194,34 @@ impl Lister {
         let prefix = Name::from(pattern.split(WILDCARDS).next().unwrap_or_default());
         let mut after = (!self.gaps.lock().silent.contains(&home)).then(Name::default);
         while let Some(from) = after.take() {
-            let query = InspectQuery::Batches { prefix: prefix.clone(), after: from };
+            let era = self.era_of(home);
+            let query = InspectQuery::Batches { prefix: prefix.clone(), after: from.clone() };
             let View::Batches { mut batches, has_more } = self.ask(home, query).await? else {
                 return Err(unexpected());
             };
+            if self.era_of(home) != era {
+                after = Some(from);
+                continue;
+            }
             // A name without wildcards can only be the first of those that begin with it.
             after =
                 batches.last().filter(|_| has_more && prefix != *pattern).map(|it| it.0.clone());
             self.keep_matching(index, &mut batches);
             for (batch, tally) in &batches {
-                match self.list_shelf(Shelf { home, batch, era: None }, tally).await {
+                match self.list_shelf(Shelf { home, batch, era }, tally).await {
                     Err(problem) if problem.code == Code::Forgotten => {}
                     listed => listed?,
                 }
             }
         }
         Ok(())
+    }
+
+    fn era_of(&self, home: PlaceId) -> Era {
+        match self.call.directory().standing(home) {
+            Standing::Lost { era, .. } => era,
+            _ => Era::default(),
+        }
     }
 
     fn keep_matching(&self, index: usize, batches: &mut Vec<(Name, Tally)>) {
@@ -191,7 +234,7 @@ impl Lister {
         }
     }
 
-    async fn list_shelf(&self, mut shelf: Shelf<'_>, tally: &Tally) -> Result<(), Problem> {
+    async fn list_shelf(&self, shelf: Shelf<'_>, tally: &Tally) -> Result<(), Problem> {
         self.gaps.lock().lost.extend(tally.is_lost.then_some(shelf.home));
         let has = |status, count: u64| count > 0 && self.filter.admits(status);
         let among_records = has(Progression::Running, tally.running.saturating_sub(tally.held))
@@ -211,7 +254,7 @@ impl Lister {
         while let Some(Scope::Records(first)) = next {
             let page = self.list_page(shelf, Scope::Records(first.clone()), |_| true).await?;
             counts.insert(first, page.outcomes);
-            (positions.end, shelf.era, next) = (page.outcomes, Some(page.era), page.rest);
+            (positions.end, next) = (page.outcomes, page.rest);
         }
         if !self.filter.admits(Progression::Done) && !self.filter.admits(Progression::Failed) {
             // An outcome that is not shown yet counts as running.
@@ -228,7 +271,7 @@ impl Lister {
 
     async fn list_run(
         &self,
-        mut shelf: Shelf<'_>,
+        shelf: Shelf<'_>,
         run: Range<u64>,
         counts: &BTreeMap<Name, u64>,
     ) -> Result<(), Problem> {
@@ -237,8 +280,7 @@ impl Lister {
         };
         let mut next = Some(Scope::Outcomes(run));
         while let Some(scope) = next {
-            let page = self.list_page(shelf, scope, was_no_record).await?;
-            (shelf.era, next) = (Some(page.era), page.rest);
+            next = self.list_page(shelf, scope, was_no_record).await?.rest;
         }
         Ok(())
     }
@@ -258,7 +300,7 @@ impl Lister {
         else {
             return Err(unexpected());
         };
-        if shelf.era.is_some_and(|era| era != page.era) {
+        if page.era != shelf.era {
             return Err(Problem::new(Code::PlaceLost, "the home was lost during the search"));
         }
         self.gaps.lock().lost.extend(page.lacks_some.then_some(shelf.home));
@@ -273,6 +315,7 @@ impl Lister {
                 bytes.extend(line(&self.call.publish_match(shelf.home, shelf.batch, launch)));
             }
             room.shrink_to(bytes.len());
+            self.begun.lock().insert(shelf.batch.clone(), shelf.home);
             slot.send(room.cover(bytes));
             self.wanted.send_modify(|wanted| *wanted -= count);
         }
