@@ -3,9 +3,11 @@
 //! A fix that needs a version must also mend what earlier records have left, and the switch is the one point at which
 //! every replica can. Version 14 mended nothing, so 15 does that for it too. What it does is part of the format.
 
+use super::witness::Debt;
 use super::{Event, State};
 use crate::common::version::{VERSION_15, VERSION_16};
 use crate::ids::Name;
+use crate::launchers::LauncherState;
 
 impl State {
     pub(super) fn switch_to(&mut self, version: u8, events: &mut Vec<Event>) {
@@ -18,6 +20,17 @@ impl State {
             self.mark_timed_transactions();
             self.relist_what_was_heard();
             self.list_fewer_failed_children();
+            self.tell_of_earlier_launchers();
+        }
+    }
+
+    /// Under an earlier release, only a launcher's keepers heard of its end, and they may all be on the same nodes.
+    fn tell_of_earlier_launchers(&mut self) {
+        let has_ends = self.launchers.iter().any(|(_, it)| it.state != LauncherState::Sending);
+        if has_ends && !self.owes_copies() {
+            self.witness.debt = Debt::Launchers;
+        } else if has_ends {
+            self.witness.owe_copies();
         }
     }
 

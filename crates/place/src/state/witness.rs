@@ -21,6 +21,7 @@ use waypoint_machine::ProgramHash;
 
 use super::{Event, Item, State};
 use crate::agent::launch::{ClaimedLaunch, KnownLaunch};
+use crate::agent::particulars::attach_start;
 use crate::handoff::letter::Letter;
 use crate::home::Verdict;
 use crate::ids::{LaunchKey, Name, PlaceId, Sequence};
@@ -42,6 +43,8 @@ pub enum Debt {
     Unsent,
     /// The debt is paid once the channel to the witness has reached this floor.
     Sent(Sequence),
+    /// It owes only what it knows of launchers, and has not sent that. It needs version 16.
+    Launchers,
 }
 
 impl Witness {
@@ -62,7 +65,7 @@ impl Witness {
     }
 
     pub fn has_unsent_copies(&self) -> bool {
-        self.debt == Debt::Unsent
+        matches!(self.debt, Debt::Unsent | Debt::Launchers)
     }
 
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
@@ -92,9 +95,18 @@ impl State {
         claimed: ClaimedLaunch,
         events: &mut Vec<Event>,
     ) {
-        let known = claimed.launch.known();
+        let known = self.copy_of(&claimed);
         self.witness.waiting.insert(known.key.clone(), claimed);
         self.outbox.push(witness, Item::letter(Letter::Copies(vec![known])), events);
+    }
+
+    /// The launch starts as soon as a witness has this.
+    fn copy_of(&self, claimed: &ClaimedLaunch) -> KnownLaunch {
+        let mut known = claimed.launch.known();
+        if let Some(start) = self.start_for_claims() {
+            known.arguments = attach_start(start, &known.arguments);
+        }
+        known
     }
 
     pub(super) fn choose_witness(&mut self, place: Option<PlaceId>, events: &mut Vec<Event>) {
@@ -105,11 +117,12 @@ impl State {
             let waiting = std::mem::take(&mut self.witness.waiting);
             return waiting.into_values().for_each(|claimed| self.accept_own(claimed, events));
         };
-        let owed = if owes_copies { self.known_only_here() } else { Vec::new() };
+        let owes_claims = owes_copies && self.witness.debt != Debt::Launchers;
+        let owed = if owes_claims { self.known_only_here() } else { Vec::new() };
         let launchers = if owes_copies { self.copies_of_launchers() } else { Vec::new() };
         let is_any_owed = !owed.is_empty() || !launchers.is_empty();
         launchers.into_iter().for_each(|it| self.outbox.push(place, Item::letter(it), events));
-        let waiting = self.witness.waiting.values().map(|claimed| claimed.launch.known());
+        let waiting = self.witness.waiting.values().map(|claimed| self.copy_of(claimed));
         for part in KnownLaunch::in_parts(waiting.chain(owed)) {
             self.outbox.push(place, Item::letter(Letter::Copies(part)), events);
         }

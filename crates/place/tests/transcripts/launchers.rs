@@ -251,3 +251,16 @@ fn a_successor_knows_what_either_place_knew_of_each_launcher() {
     assert_eq!(roll(&mut world, HOME, "forgotten"), Roll::default());
     assert_eq!(world.ask(B, Command::KnowsBatch("empty".into())), Reply::KnowsBatch(true));
 }
+
+#[test]
+fn an_end_from_before_format_16_outlasts_its_keeper() {
+    let mut world = World::at_version(waypoint_place::VERSION_15);
+    let launch = sent_by(&mut world, "mine", B, "a");
+    assert_eq!(world.submit(launch), Reply::Done);
+    world.ask(A, report("batch", "mine", Finished));
+    world.edit_directory(|it| it.cluster_version = waypoint_place::VERSION_16);
+    [HOME, A, B].into_iter().for_each(|place| world.work(place));
+    world.pass(3.0);
+    lose(&mut world, &[A]);
+    assert_eq!(missed(&mut world, "batch"), [""; 0]);
+}
