@@ -105,6 +105,19 @@ impl AgentId {
         self.to_handle().first_chunk().map_or(0, |start| u32::from_be_bytes(*start))
     }
 
+    /// The same with eight bytes, for agents that have the same tag.
+    pub fn long_tag(self) -> u64 {
+        self.to_handle().first_chunk().map_or(0, |start| u64::from_be_bytes(*start))
+    }
+
+    /// The ranges of the ids that have this tag, since a handle may have any length.
+    pub fn with_tag(tag: u32) -> impl Iterator<Item = std::ops::RangeInclusive<AgentId>> {
+        (0..=96).step_by(8).map(move |bits| {
+            let first = u128::from(tag) << bits;
+            AgentId(first)..=AgentId(first + ((1 << bits) - 1))
+        })
+    }
+
     /// The id in the form in which the machine holds it. Leading zeros are left out, so the first
     /// agent's handle is empty.
     pub fn to_handle(self) -> Bytes {

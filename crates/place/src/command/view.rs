@@ -51,6 +51,10 @@ pub enum InspectQuery {
     Search(Box<super::search::Search>),
     /// `Visits`, from a home. `agent` is an [`AgentId::tag`], and `from` is at first 0. It needs version 15.
     Visits { launch: LaunchKey, agent: u32, from: u64 },
+    /// The same for exactly this agent. It needs version 16.
+    VisitsOf { launch: LaunchKey, agent: AgentId, from: u64 },
+    /// `Namesakes`, from a home. `from` is at first 0. It needs version 16.
+    Namesakes { launch: LaunchKey, tag: u32, from: u64 },
 }
 
 impl InspectQuery {
@@ -117,6 +121,8 @@ pub enum View {
     Leftovers(Bytes, u64),
     Matches(Box<super::search::Matches>),
     Visits(Box<super::search::KeptVisits>),
+    /// The living and failed agents that have the tag, and the position among the launch's reports to go on from.
+    Namesakes(Vec<AgentId>, Option<u64>),
 }
 
 /// What a place lacks, and the number of the node that has least of it.

@@ -10,23 +10,24 @@ use crate::agent::particulars::Particulars;
 use crate::agent::report::{Outcome, Report};
 use crate::command::Rejection;
 use crate::command::search::{Keeper, KeptVisits, Match, Progression};
+use crate::command::view::View;
 use crate::ids::{AgentId, LaunchKey, PlaceId};
 
 /// The most reports that one query reads.
 const REPORTS_MAX: u64 = 256;
 
 impl Home {
-    /// Of the agent with this [`AgentId::tag`], given that this is the home `id`. The search among the reports of a running
+    /// Of the first agent that is wanted, given that this is the home `id`. The search among the reports of a running
     /// launch begins at `from`.
     pub fn visits(
         &self,
         id: PlaceId,
         key: &LaunchKey,
-        tag: u32,
+        is_wanted: impl Fn(AgentId) -> bool,
         from: u64,
     ) -> Result<KeptVisits, Rejection> {
         if let Some(launch) = self.whole_launch(key) {
-            let whereabouts = of_running(id, launch, tag, from);
+            let whereabouts = of_running(id, launch, is_wanted, from);
             return Ok(KeptVisits { launch: launch.to_match(&key.id), whereabouts });
         }
         let outcomes = self.outcomes(&key.batch);
@@ -40,12 +41,30 @@ impl Home {
                 .then_some(awaited)
                 .ok_or(self.no_such_launch(&key.batch));
         };
-        let whereabouts = match outcome.failures.iter().find(|it| it.agent.tag() == tag) {
-            _ if tag == AgentId::FIRST.tag() => outcome.keeper_of_main(id),
+        let whereabouts = match outcome.failures.iter().find(|it| is_wanted(it.agent)) {
+            _ if is_wanted(AgentId::FIRST) => outcome.keeper_of_main(id),
             Some(report) => of_report(report),
             None => Keeper::Nobody,
         };
         Ok(KeptVisits { launch: outcome.to_match(position, self.is_shown(key)), whereabouts })
+    }
+
+    pub fn namesakes(&self, key: &LaunchKey, tag: u32, from: u64) -> View {
+        let has_tag = |agent: &AgentId| agent.tag() == tag;
+        let Some(launch) = self.whole_launch(key) else {
+            let outcome = self.outcomes(&key.batch).get(&key.id);
+            let failed = outcome.iter().flat_map(|it| &it.failures).map(|it| it.agent);
+            return View::Namesakes(failed.filter(has_tag).collect(), None);
+        };
+        // Every page has these, so one that fails meanwhile is not missed.
+        let members = AgentId::with_tag(tag).flat_map(|ids| {
+            launch.members().starting_at(*ids.start()).take_while(move |(it, _)| ids.contains(it))
+        });
+        let living = members.filter(|(_, it)| it.has_mailbox()).map(|(agent, _)| agent);
+        let end = from.saturating_add(REPORTS_MAX).min(launch.counts.failures);
+        let failed = (from..end).filter_map(|at| launch.failure(at)).map(|it| it.agent);
+        let next = Some(end).filter(|end| *end < launch.counts.failures);
+        View::Namesakes(living.chain(failed).filter(has_tag).collect(), next)
     }
 }
 
@@ -55,18 +74,23 @@ impl Outcome {
     }
 }
 
-fn of_running(home: PlaceId, launch: LaunchRef<'_>, tag: u32, from: u64) -> Keeper {
-    if let Some(hold) = launch.all_holds().find(|it| it.report.agent.tag() == tag) {
+fn of_running(
+    home: PlaceId,
+    launch: LaunchRef<'_>,
+    is_wanted: impl Fn(AgentId) -> bool,
+    from: u64,
+) -> Keeper {
+    if let Some(hold) = launch.all_holds().find(|it| is_wanted(it.report.agent)) {
         return of_report(&hold.report);
     }
-    if tag == AgentId::FIRST.tag() {
+    if is_wanted(AgentId::FIRST) {
         return match launch.result {
             Some(_) => of_main(home, launch.particulars(), launch.main_failure()),
             None => Keeper::Agent,
         };
     }
     let end = from.saturating_add(REPORTS_MAX).min(launch.counts.failures);
-    match (from..end).filter_map(|at| launch.failure(at)).find(|it| it.agent.tag() == tag) {
+    match (from..end).filter_map(|at| launch.failure(at)).find(|it| is_wanted(it.agent)) {
         Some(report) => of_report(&report),
         None if end < launch.counts.failures => Keeper::Unsure(end),
         None => Keeper::Agent,

@@ -77,11 +77,21 @@ impl<'a> Inspector<'a> {
             }
             InspectQuery::Search(search) => {
                 let home = self.state.home_for(at, &search.batch)?;
+                if self.state.is_being_forgotten(&search.batch) {
+                    return Err(Rejection::Forgotten(search.batch));
+                }
                 return Ok(PendingView::Search(Box::new(home.prepare_search(*search))));
             }
             InspectQuery::Visits { launch, agent, from } => {
                 let home = self.state.home_for(at, &launch.batch)?;
-                View::Visits(Box::new(home.visits(at, &launch, agent, from)?))
+                View::Visits(Box::new(home.visits(at, &launch, |it| it.tag() == agent, from)?))
+            }
+            InspectQuery::VisitsOf { launch, agent, from } => {
+                let home = self.state.home_for(at, &launch.batch)?;
+                View::Visits(Box::new(home.visits(at, &launch, |it| it == agent, from)?))
+            }
+            InspectQuery::Namesakes { launch, tag, from } => {
+                self.state.home_for(at, &launch.batch)?.namesakes(&launch, tag, from)
             }
             InspectQuery::LeftState { launch, agent, from } => {
                 part_of(self.state.left_state(at, &launch, agent)?, from)

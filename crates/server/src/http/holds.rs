@@ -6,6 +6,7 @@ use waypoint_place::{
     LaunchKey, PlaceId, Reply, Selection,
 };
 
+use super::agent_ids::AgentIds;
 use super::gateway::{Call, unexpected};
 use super::outcomes;
 
@@ -68,8 +69,19 @@ impl Call {
 
     /// The line that stands for a held launch among the results.
     pub fn publish_held(&self, launch: &HeldLaunch, labels: &Labels) -> api::Outcome {
+        let ids = AgentIds::among(launch.agents.iter().map(|it| it.hold.report.agent));
+        self.publish_held_with(launch, labels, &ids)
+    }
+
+    pub fn publish_held_with(
+        &self,
+        launch: &HeldLaunch,
+        labels: &Labels,
+        ids: &AgentIds,
+    ) -> api::Outcome {
         let directory = self.directory();
-        let reports = launch.agents.iter().map(|it| outcomes::report(&directory, &it.hold.report));
+        let reports =
+            launch.agents.iter().map(|it| outcomes::report(&directory, ids, &it.hold.report));
         let held =
             api::Outcome::held(launch.id.to_string(), reports, api::Lines::of(&launch.output));
         api::Outcome { labels: labels.to_map(), ..held }

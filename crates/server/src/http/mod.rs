@@ -9,6 +9,7 @@
 //! because the client can try another node. A request that concerns many homes is answered as a
 //! stream of lines, so that a home that is down does not delay the others.
 
+mod agent_ids;
 mod allowance;
 mod audit;
 mod backups;

@@ -2,12 +2,13 @@
 
 use waypoint_api::{self as api, Ending, Fault, Frame, Json, Problem, State};
 use waypoint_machine::{FrameReport, Holder, MemoryReport};
-use waypoint_place::{AgentId, Directory, Outcome, PlaceId, Report, Trail};
+use waypoint_place::{Directory, Outcome, PlaceId, Report, Trail};
 
-pub const MAIN: &str = "main";
+use super::agent_ids::AgentIds;
 
 pub fn publish(directory: &Directory, outcome: &Outcome) -> Result<api::Outcome, Problem> {
     let (output, after_gap) = outcome.output_around_gap();
+    let ids = &AgentIds::among(outcome.failures.iter().map(|it| it.agent));
     let mut published = api::Outcome {
         id: outcome.id.to_string(),
         status: Ending::Done,
@@ -17,7 +18,7 @@ pub fn publish(directory: &Directory, outcome: &Outcome) -> Result<api::Outcome,
         state: None,
         output: api::Lines::of(output),
         output_after_gap: (!after_gap.is_empty()).then(|| api::Lines::of(after_gap)),
-        failures: outcome.failures.iter().map(|each| report(directory, each)).collect(),
+        failures: outcome.failures.iter().map(|each| report(directory, ids, each)).collect(),
         output_incomplete: outcome.may_lack_output(),
         dead_letters: outcome.dead_letters,
         labels: outcome.particulars().map(|it| it.labels.to_map()).unwrap_or_default(),
@@ -26,7 +27,7 @@ pub fn publish(directory: &Directory, outcome: &Outcome) -> Result<api::Outcome,
     match &outcome.result {
         Ok(json) => published.result = Some(Json::from_cluster(json.clone())?),
         Err(failed) => {
-            let api::Report { error, place, state, .. } = report(directory, failed);
+            let api::Report { error, place, state, .. } = report(directory, ids, failed);
             published.status = Ending::Failed;
             published.error = Some(error);
             published.place = Some(place);
@@ -36,11 +37,7 @@ pub fn publish(directory: &Directory, outcome: &Outcome) -> Result<api::Outcome,
     Ok(published)
 }
 
-pub fn agent_id(agent: AgentId) -> String {
-    if agent == AgentId::FIRST { MAIN.to_owned() } else { format!("{:08x}", agent.tag()) }
-}
-
-pub fn report(directory: &Directory, report: &Report) -> api::Report {
+pub fn report(directory: &Directory, ids: &AgentIds, report: &Report) -> api::Report {
     let Report { agent, failure, place, hops, trail, .. } = report;
     let path = path(directory, trail, *hops, *place);
     let place = directory.name(*place).to_owned();
@@ -63,7 +60,7 @@ pub fn report(directory: &Directory, report: &Report) -> api::Report {
         unconfirmed,
         complete: None,
     };
-    api::Report { agent: agent_id(*agent), error, place, state }
+    api::Report { agent: ids.of(*agent), error, place, state }
 }
 
 /// Returns the path of an agent that is at `place` after `hops` hops.

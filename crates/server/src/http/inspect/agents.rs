@@ -16,10 +16,11 @@ use waypoint_place::{AgentId, Cause, Directory, InspectQuery, LaunchKey, PlaceId
 
 use super::full::Whose;
 use super::{Look, full, incomplete, waits};
+use crate::http::agent_ids::{AgentIds, GivenId, MAIN};
 use crate::http::body::large_json;
 use crate::http::gateway::{Call, Held};
 use crate::http::guard::Answered;
-use crate::http::outcomes::{self, MAIN};
+use crate::http::outcomes;
 
 /// An inspection has a whole outcome, whose size is not known beforehand. Reserving this much for each
 /// lets only a few of one caller's run at once.
@@ -33,7 +34,7 @@ const SWEEPS_MAX: usize = 6;
 #[into_params(parameter_in = Query)]
 pub struct Only {
     /// The `id` of the one agent to show.
-    #[param(pattern = "^(main|[0-9a-fA-F]{1,8})$")]
+    #[param(pattern = "^(main|[0-9a-fA-F]{1,8}|[0-9a-fA-F]{16})$")]
     agent: Option<String>,
     // It shows what a report cuts off, which is all but the first 400 bytes of each variable. One
     // such report showed 6 of 29 findings (journal/decisions/76-the-whole-state-of-a-failed-agent.md). No
@@ -50,7 +51,9 @@ struct Search {
     /// The registrar stands in for a home that is not known.
     home: PlaceId,
     is_home_known: bool,
-    only: Option<u32>,
+    only: Option<GivenId>,
+    /// The agents that the answer has named.
+    named: Vec<AgentId>,
     found: BTreeMap<AgentId, Seen>,
     /// The launch's program, and a place from which its source can be fetched.
     program: Option<(PlaceId, ProgramHash)>,
@@ -67,7 +70,8 @@ pub async fn inspect(
     Path((batch, id)): Path<(String, String)>,
     Query(Only { agent, full }): Query<Only>,
 ) -> Answered {
-    let (launch, only) = (call.launch_key(&batch, &id)?, agent.as_deref().map(tag).transpose()?);
+    let (launch, only) =
+        (call.launch_key(&batch, &id)?, agent.as_deref().map(GivenId::parse).transpose()?);
     // If neither its registrar nor its home can tell, its agents are still worth finding.
     let registrar = call.directory().registrar_of(&launch);
     let (home, silent) = match call.briefly().find_home(&launch).await {
@@ -83,6 +87,7 @@ pub async fn inspect(
         home,
         is_home_known: silent.is_empty(),
         only,
+        named: Vec::new(),
         found: BTreeMap::new(),
         program: None,
         silent,
@@ -117,19 +122,18 @@ pub async fn inspect(
     Ok(large_json(Held { bytes: INSPECTION_BYTES, room }, || Ok(inspection)).await?)
 }
 
-pub(super) fn tag(id: &str) -> Result<u32, Problem> {
-    let invalid = |_| Problem::new(Code::Invalid, "an agent is `main`, or eight hex digits");
-    if id == MAIN { Ok(AgentId::FIRST.tag()) } else { u32::from_str_radix(id, 16).map_err(invalid) }
-}
-
 impl Search {
     fn home(&self) -> PlaceId {
         self.call.directory().resolve(self.home)
     }
 
+    fn is_wanted(&self, agent: AgentId) -> bool {
+        self.only.is_none_or(|id| id.matches(agent))
+    }
+
     async fn ask_places(&mut self) -> Result<(), Problem> {
-        let query =
-            |from| InspectQuery::Agents { launch: self.launch.clone(), only: self.only, from };
+        let only = self.only.map(GivenId::tag);
+        let query = |from| InspectQuery::Agents { launch: self.launch.clone(), only, from };
         let sweep = self.call.sweep_everywhere(&self.silent, query).await?;
         self.silent.extend(sweep.silent);
         self.unconfirmed.extend(sweep.unconfirmed);
@@ -137,7 +141,9 @@ impl Search {
             let View::Agents { agents, program, .. } = view else { continue };
             self.program = self.program.or(program.map(|program| (place, program)));
             for seen in agents {
-                if self.found.get(&seen.agent).is_none_or(|known| age(known) <= age(&seen)) {
+                if self.is_wanted(seen.agent)
+                    && self.found.get(&seen.agent).is_none_or(|known| age(known) <= age(&seen))
+                {
                     self.found.insert(seen.agent, seen);
                 }
             }
@@ -167,7 +173,7 @@ impl Search {
         match &mut view {
             Some(View::Running { waiting, ended, .. }) => {
                 ended.iter().for_each(|agent| drop(self.found.remove(agent)));
-                waiting.retain(|seen| self.only.is_none_or(|tag| seen.agent.tag() == tag));
+                waiting.retain(|seen| self.is_wanted(seen.agent));
                 for at_home in waiting.drain(..) {
                     let seen = combine(self.found.remove(&at_home.agent), at_home);
                     self.found.insert(seen.agent, seen);
@@ -203,10 +209,18 @@ impl Search {
             (Some(_), _) => LaunchStatus::Running,
             (None, _) => LaunchStatus::Unknown,
         };
+        let reports = match &standing {
+            Some(View::Running { failures, .. }) => &failures[..],
+            Some(View::Ended(outcome)) => &outcome.failures,
+            _ => &[],
+        };
+        self.named = reports.iter().map(|it| it.agent).chain(self.found.keys().copied()).collect();
+        let ids = &AgentIds::among(self.named.iter().copied());
         let (failures, unlisted_failures) = match &standing {
             Some(View::Running { main_failure, failures, failures_count, .. }) => {
                 let reports = main_failure.as_deref().into_iter().chain(failures);
-                let reports = reports.map(|report| outcomes::report(&directory, report)).collect();
+                let reports =
+                    reports.map(|report| outcomes::report(&directory, ids, report)).collect();
                 (reports, failures_count.saturating_sub(failures.len() as u64))
             }
             _ => (Vec::new(), 0),
@@ -224,7 +238,7 @@ impl Search {
             home: self.is_home_known.then(|| directory.name(self.home()).to_owned()),
             stopping,
             unlisted: live.saturating_sub(found.len() as u64),
-            agents: found.into_iter().map(|seen| publish_agent(&directory, seen)).collect(),
+            agents: found.into_iter().map(|seen| publish_agent(&directory, ids, seen)).collect(),
             sources: self.sources().await?,
             failures,
             unlisted_failures,
@@ -258,12 +272,15 @@ impl Search {
             inspection.status = LaunchStatus::Running;
             return Ok(());
         };
-        let outcome = inspection.outcome.insert(self.call.publish_held(&launch, &labels));
+        let held = launch.agents.iter().map(|it| it.hold.report.agent);
+        let ids = AgentIds::among(held.chain(self.named.iter().copied()));
+        let outcome =
+            inspection.outcome.insert(self.call.publish_held_with(&launch, &labels, &ids));
         let others = outcome.failures.iter_mut().map(|report| &mut report.state);
         let mut reader = full::Reader::new(&self.call, &self.launch, self.home);
         for (state, agent) in outcome.state.iter_mut().chain(others).zip(&launch.agents) {
             let report = &agent.hold.report;
-            if full && self.only.is_none_or(|tag| report.agent.tag() == tag) {
+            if full && self.is_wanted(report.agent) {
                 reader.fill(state, &report.failure.kind, Whose::Held(agent.address)).await?;
             }
         }
@@ -279,7 +296,7 @@ impl Search {
             Some(it) => (it.state.as_mut().zip(it.error.as_ref()), &mut it.failures[..]),
             None => (main.first_mut().map(|it| (&mut it.state, &it.error)), children),
         };
-        let is_wanted = |id: &str| self.only.is_none() || tag(id).ok() == self.only;
+        let is_wanted = |id: &str| self.only.is_none_or(|only| only.matches_shown(id));
         let home = self.home;
         let mut reader = full::Reader::new(&self.call, &self.launch, home);
         if let Some((state, error)) = main.filter(|_| is_wanted(MAIN)) {
@@ -297,7 +314,8 @@ impl Search {
         {
             let mut states =
                 outcome.state.iter().chain(outcome.failures.iter().map(|it| &it.state));
-            outcome.leftovers = reader.leftovers(!states.any(|state| state.stale)).await?;
+            let is_whole = !states.any(|state| state.stale);
+            outcome.leftovers = reader.leftovers(self.named.clone(), is_whole).await?;
         }
         Ok(())
     }
@@ -321,10 +339,10 @@ fn combine(known: Option<Seen>, at_home: Seen) -> Seen {
     }
 }
 
-fn publish_agent(directory: &Directory, seen: Seen) -> Agent {
+fn publish_agent(directory: &Directory, ids: &AgentIds, seen: Seen) -> Agent {
     let dump = seen.dump.unwrap_or_default();
     Agent {
-        id: outcomes::agent_id(seen.agent),
+        id: ids.of(seen.agent),
         server: seen.is_server,
         place: directory.name(seen.place).to_owned(),
         hops: seen.hops,

@@ -31,8 +31,8 @@ use waypoint_place::{
     BatchChoice, Bookmark, Command, Failed, InspectQuery, Name, PlaceId, Reply, View,
 };
 
+use super::agent_ids::AgentIds;
 use super::gateway::{Call, unexpected};
-use super::outcomes::agent_id;
 
 /// Long enough for a query to be sent a second time.
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -220,7 +220,7 @@ impl Call {
         FailedChild {
             batch: self.own_name(batch),
             id: child.id.to_string(),
-            agent: agent_id(child.agent),
+            agent: AgentIds::default().of(child.agent),
             kind: child.kind.clone(),
             message: child.message.clone(),
             place: self.directory().name(child.place).to_owned(),
