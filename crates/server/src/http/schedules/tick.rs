@@ -132,9 +132,12 @@ impl Call {
         // A launch that is offered to a place that is down could not be told from one that has run there.
         if state == Batch::Unused {
             self.ask(place, Command::Ping).await?;
-            // A loss recovery casts doubt on each batch that it finds. A stand-in answers this once that is over.
-            let lost = self.directory().losses().map(|(place, _)| place).collect();
-            self.tell_each(lost, count_command(batch)).await?;
+            // A loss recovery may cast doubt on each batch that it finds, which matters unless the batch's registries are
+            // whole. A stand-in answers this once that is over.
+            let map = self.gateway.node.map();
+            if let (Some(recovery), None) = (&map.loss_recovery, self.registries_of(batch)) {
+                self.tell_each(recovery.lost.clone(), count_command(batch)).await?;
+            }
         }
         Ok(state)
     }
