@@ -43,6 +43,10 @@ def each_has_its_own_history(first, second):
                 place == failure["place"],
                 f"{failure['agent']} failed at {failure['place']}, but its history ends at {place}",
             )
+        ids = {it["agent"] for it in failures}
+        if len(short := {it[:8] for it in ids}) == 1:
+            refusal = stage.attempt("history", "b", "a", "--agent", *short)
+            require(refusal.returncode == 2 and all(it in refusal.stderr for it in ids), refusal.stderr)
         return "each history ends where its agent failed"
 
 

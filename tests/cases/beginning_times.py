@@ -30,7 +30,8 @@ def old_launch_stays_old(*removal):
         stamp = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(since))
         listed = stage.attempt("list", "--since", stamp, "--json")
         [batch] = json.loads(stage.command("batches", "--json"))["batches"]
-        found = len(from_lines(listed.stdout)) if listed.returncode == 0 else 0
+        require(listed.returncode == 0, listed.stderr)
+        found = len(from_lines(listed.stdout))
         late_s = (batch["began"] or 0) - since
         story = f"`list --since` a later time finds {found}, and the batch began {late_s:+.1f} s from that time"
         require(not found and late_s < 0, story)
@@ -51,7 +52,7 @@ def new_launch_stays_listed(*removal):
         listed = stage.attempt("list", "--since", stamp, "--json")
         found = [it["id"] for it in from_lines(listed.stdout)]
         story = f"`list --since` an earlier time exits {listed.returncode} with {found}"
-        require(listed.returncode == 1 or "a" in found, story)
+        require(listed.returncode == 0 and found == ["a"], story)
         return story
 
 

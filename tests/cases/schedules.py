@@ -8,7 +8,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 
-from harness import by_id, main, require, wait_until
+from harness import by_id, from_lines, main, require, wait_until
 from stage import Stage, run_cases
 
 COUNT = """
@@ -89,6 +89,28 @@ def schedules_after_two_nodes(places):
         return f"the schedule has outlasted the loss of {len(lost)} places"
 
 
+def schedules_after_their_keepers(*dead):
+    """The schedule is at depot-0, and its copies at depot-3 and depot-6. depot-N is on the three nodes from nN on."""
+    with Stage(11, 11) as stage:
+        set_schedule(stage, "0 1 * * *", "depot-8", 10)
+        stage.command("schedule", "pause", "night")
+        time.sleep(5)  # The copies and the roster follow within about a second.
+        lost = [it["name"] for it in stage.status()["places"] if len(set(it["replicas"]) & set(dead)) > 1]
+        stage.kill(*dead)
+        give_up(stage, dead, lost, together=True)
+        listed = from_lines(stage.command("schedule", "list", "--json"))
+        require(listed, f"`schedule list` exits 0 with nothing after the loss of {len(lost)} places")
+        if len(dead) < 9:
+            require(listed[0]["paused"], f"a replica of each place has survived, but the schedule is {listed[0]}")
+        else:
+            require(listed[0]["lost"] and listed[0]["failed"], f"the schedule is {listed[0]}")
+            require(stage.attempt("schedule", "resume", "night").returncode == 1, "`resume` does not fail")
+            set_schedule(stage, "0 1 * * *", "depot-8", 10)
+        batch = stage.command("schedule", "run", "night").strip()
+        require(len(stage.results(batch)) == 10, "the schedule does not run")
+        return f"after the loss of {len(lost)} places, the schedule is {'lost' if 'lost' in listed[0] else 'kept'}"
+
+
 def ticks_without(*dead):
     """depot-0 keeps the schedules, on n0, n1 and n2. The schedule's own place is on n3, n4 and n5."""
     with Stage(6, 6) as stage:
@@ -107,6 +129,8 @@ def ticks_without(*dead):
 CASES = {
     "schedules-after-two-nodes-die": lambda: schedules_after_two_nodes(60),
     "schedules-control": lambda: schedules_after_two_nodes(62),
+    "keepers-leave-replicas": lambda: schedules_after_their_keepers("n0", "n1", "n3", "n4", "n6", "n7"),
+    "keepers-leave-nothing": lambda: schedules_after_their_keepers(*(f"n{it}" for it in range(9))),
     "missed-tick-after-two-losses": lambda: tick_at_a_healthy_place(6),
     "missed-tick-control": lambda: tick_at_a_healthy_place(45),
     "keeper-down": lambda: ticks_without("n0", "n1"),

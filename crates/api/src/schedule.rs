@@ -51,7 +51,7 @@ pub enum Overlap {
     Allow,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Schedule {
     pub name: String,
     pub cron: String,
@@ -77,6 +77,9 @@ pub struct Schedule {
     pub late_seconds: f64,
     /// Whether the last tick to end or the latest one failed, or later ones have been missed.
     pub failed: bool,
+    /// It was lost with all the places that had it, and makes no tick until it is set again. Only its `name` is known.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lost: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

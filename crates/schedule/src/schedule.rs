@@ -43,6 +43,9 @@ pub struct Schedule {
     pub expiries: BTreeSet<Expiry>,
     /// The clients' latest requests, newest first, each with its time.
     requests: VecDeque<(u64, i64)>,
+    /// It has been lost with all its copies, and only its name is known. This needs format 16.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_lost: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,6 +80,10 @@ impl Settings {
 }
 
 impl Schedule {
+    pub fn lost() -> Schedule {
+        Schedule { is_lost: true, ..Schedule::default() }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let json = serde_json::to_vec(self).expect("a schedule is plain data");
         zstd::encode_all(&json[..], 1).expect("writing to a vector cannot fail")
@@ -100,13 +107,17 @@ impl Schedule {
         Some(&self.periods.back()?.settings)
     }
 
+    pub fn is_listed(&self) -> bool {
+        self.is_lost || self.settings().is_some()
+    }
+
     pub fn is_paused(&self) -> bool {
         self.periods.back().is_some_and(|period| period.is_paused)
     }
 
     /// Whether the last tick to end failed, or ticks are being missed.
     pub fn is_failing(&self, now: i64) -> bool {
-        self.has_failed || self.is_ahead_of(now)
+        self.has_failed || self.is_lost || self.is_ahead_of(now)
     }
 
     /// The code that its ticks may yet need.
@@ -118,6 +129,7 @@ impl Schedule {
 
     /// Ticks that are due by now keep the settings that they had.
     pub fn set(&mut self, settings: Settings, now: i64) -> Result<(), Problem> {
+        self.is_lost = false;
         self.begin_period(settings, self.is_paused(), now);
         if self.periods.len() > PERIODS_MAX {
             let message =

@@ -37,7 +37,11 @@ async function fetchAll() {
   return all.sort((one, other) => isWell(one) - isWell(other));
 }
 
-function scheduleCard({ name, cron, zone, place, paused, failed, late_seconds, next, skipped, runs }) {
+function scheduleCard({ name, cron, zone, place, paused, failed, lost, late_seconds, next, skipped, runs }) {
+  if (lost) {
+    const advice = "It was lost with all the places that had it. Set it again, or delete it.";
+    return card(".schedule", name, badge("bad", "lost"), empty(advice));
+  }
   const badges = [
     paused && badge("warn", "paused"),
     failed && badge("bad", "failing"),

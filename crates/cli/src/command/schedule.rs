@@ -257,6 +257,12 @@ fn describe_settings(it: &api::Schedule) -> String {
 }
 
 fn describe(it: &api::Schedule) -> String {
+    if it.lost {
+        let name = output::one_line(&it.name);
+        return format!(
+            "{name} was lost with all the places that had it. Set it again, or delete it.\n"
+        );
+    }
     let mut text = format!("{}Skipped: {}\n", describe_settings(it), it.skipped);
     if !it.runs.is_empty() {
         let row = |run: &ScheduleRun| {
@@ -270,6 +276,9 @@ fn describe(it: &api::Schedule) -> String {
 }
 
 fn state(schedule: &api::Schedule) -> String {
+    if schedule.lost {
+        return "lost".to_owned();
+    }
     let late = (schedule.late_seconds > 0.0)
         .then(|| format!("late by {}", describe_seconds(schedule.late_seconds)));
     let states =

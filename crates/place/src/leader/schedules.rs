@@ -43,7 +43,9 @@ impl Leader {
                 return Ok(ScheduleReply::TimesOfDay(early, late));
             }
             ScheduleCommand::Gathered(era) => ScheduleChange::Gathered(era),
-            _ if schedules.gathered < home.era => return Ok(ScheduleReply::NeedsCopies(home.era)),
+            _ if schedules.gathered < home.era => {
+                return state.counted_home(at).map(|_| ScheduleReply::NeedsCopies(home.era));
+            }
             ScheduleCommand::Get(name) => {
                 return Ok(ScheduleReply::Page(Vec::from_iter(schedules.get(&name).cloned())));
             }

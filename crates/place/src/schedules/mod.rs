@@ -5,7 +5,8 @@
 //! the higher revision stands. So copies can be merged in any order.
 //!
 //! - A retiring place sends all that it has to its successor, with its handover.
-//! - The stand-in of a lost first keeper serves only once it has been given the copies of every place.
+//! - The stand-in of a lost first keeper serves only once it has been given the copies of every place, and those of the
+//!   lost places' surviving replicas. The loss recovery waits for the latter.
 //!
 //! All of this needs format 15.
 
@@ -22,6 +23,9 @@ pub(crate) use self::store::Schedules;
 use crate::common::ledger::name_bytes;
 pub use crate::common::tick_names::{TickName, is_plan, plan_batch};
 use crate::ids::{Era, LaunchKey, Name, PlaceId, Timestamp};
+
+/// That of the note that a schedule has been lost, which any copy replaces.
+pub const REVISION_OF_LOST: u64 = 1;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoredSchedule {

@@ -2,14 +2,18 @@
 
 use std::sync::{Arc, LazyLock};
 
+use waypoint_machine::ProgramHash;
+
 use super::options::StateOption;
 use super::{Event, Item, State};
 use crate::agent::launch::NewLaunch;
+use crate::command::Command;
 use crate::common::version::VERSION_16;
 use crate::handoff::letter::Letter;
 use crate::ids::PlaceId;
 use crate::schedules::{
-    PLAN_LAUNCHER, ScheduleChange, Schedules, StoredSchedule, WHOLE_TICK, is_plan,
+    PLAN_LAUNCHER, REVISION_OF_LOST, ScheduleChange, ScheduleCommand, Schedules, StoredSchedule,
+    WHOLE_TICK, is_plan,
 };
 
 impl State {
@@ -56,6 +60,32 @@ impl State {
     pub(super) fn keep_schedules(&mut self, copies: Vec<StoredSchedule>, events: &mut Vec<Event>) {
         self.change_schedules(|all| copies.into_iter().for_each(|stored| all.keep(stored)));
         events.push(Event::News);
+    }
+
+    /// At a replica of a lost place: the commands that give its schedules to the stand-in of the first keeper. If its last
+    /// records may not have been committed, `committed` is the state without them.
+    pub fn salvage_schedules(
+        &self,
+        committed: Option<&State>,
+        first_keeper: PlaceId,
+        has_program: impl Fn(&ProgramHash) -> bool,
+    ) -> Vec<Command> {
+        // A copy is made of what has been committed, but an original may be a deposed leader's.
+        let has_originals = self.homes_held().any(|(id, _)| *id == first_keeper);
+        let committed = committed.filter(|_| has_originals).unwrap_or(self).schedules();
+        let mut commands = Vec::new();
+        for mut stored in self.schedules().pages().flatten() {
+            let sure = committed.get(&stored.name).map_or(REVISION_OF_LOST, |it| it.revision);
+            stored.revision = stored.revision.min(sure + 1);
+            if stored.programs.iter().all(&has_program) {
+                // A command brings one program.
+                let programs = stored.programs.iter().copied().map(Some);
+                let keep = |brings| ScheduleCommand::KeepCopy { stored: stored.clone(), brings };
+                let all = programs.chain(stored.programs.is_empty().then_some(None)).map(keep);
+                commands.extend(all.map(|it| Command::Schedule(it.into())));
+            }
+        }
+        commands
     }
 
     /// The handover is complete only once the outbox is empty, so the successor has these before it takes over.

@@ -9,9 +9,11 @@ use waypoint_place::schedules::{
     PLAN_ID, PLAN_LAUNCHER, PLAN_MARK, ScheduleCommand, ScheduleReply, StoredSchedule, TickName,
     WHOLE_TICK, plan_batch,
 };
-use waypoint_place::{Command, Era, LaunchKey, Limits, NewLaunch, PlaceId, Reply, Terms};
+use waypoint_place::{
+    Command, Era, LaunchKey, Limits, NewLaunch, Phase, PlaceId, Rejection, Reply, Terms,
+};
 
-use crate::launches::lose;
+use crate::launches::{lose, lose_with};
 use crate::world::{A, B, HOME, World};
 
 fn ask(world: &mut World, at: PlaceId, command: ScheduleCommand) -> ScheduleReply {
@@ -56,6 +58,29 @@ fn a_stand_in_serves_no_schedule_until_it_has_been_given_the_copies() {
     assert_eq!(ask(&mut world, A, KeepCopy { stored: stored(7), brings: None }), Done);
     assert_eq!(ask(&mut world, A, Gathered(Era(1))), Done);
     assert_eq!(ask(&mut world, A, Get("uk".into())), Page(vec![stored(7)]));
+}
+
+#[test]
+fn a_stand_in_waits_for_lost_replicas_whose_uncommitted_revisions_replace_no_later_copy() {
+    for (copy, kept) in [(100, "uncommitted"), (200, "body")] {
+        let mut world = World::new();
+        assert_eq!(ask(&mut world, A, replace(0, 100)), Done);
+        let committed = world.state(A).clone();
+        let last = StoredSchedule { body: "uncommitted".into(), ..stored(300) };
+        assert_eq!(ask(&mut world, A, KeepCopy { stored: last, brings: None }), Done);
+        assert_eq!(ask(&mut world, B, KeepCopy { stored: stored(copy), brings: None }), Done);
+        let commands = world.state(A).salvage_schedules(Some(&committed), A, |_| true);
+        lose_with(&mut world, &[A], |world, phase| {
+            if phase == Phase::Judge {
+                let early = world.ask(A, Command::Schedule(Get("uk".into()).into()));
+                assert_eq!(early, Reply::Rejected(Rejection::Busy));
+                commands.iter().for_each(|it| _ = world.ask(A, it.clone()));
+            }
+        });
+        assert_eq!(ask(&mut world, A, Gathered(Era(1))), Done);
+        let Page(page) = ask(&mut world, A, Get("uk".into())) else { panic!() };
+        assert_eq!(page[0].body, kept);
+    }
 }
 
 /// It yields 300 long lines.

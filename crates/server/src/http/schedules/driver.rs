@@ -20,6 +20,7 @@ use waypoint_place::{Command, Name, PlaceId, VERSION_16};
 use waypoint_schedule::{Counts, Expiry, Run, Schedule, Stage, World};
 
 use super::clock::AgreedClock;
+use super::roster::ROSTER;
 use super::silence::Silences;
 use super::store::Known;
 use super::{PAUSE_MAX, PAUSE_MIN, expiry, may_pass, persist, tick};
@@ -78,6 +79,16 @@ impl Default for Driven {
     }
 }
 
+impl Driven {
+    /// Those that are set or lost, once they have been read.
+    pub(super) fn names(&self) -> Option<Vec<Name>> {
+        let all = self.has_read.load(Ordering::Relaxed).then(|| self.all.lock())?;
+        Some(
+            all.values().filter(|it| it.schedule().is_listed()).map(|it| it.name.clone()).collect(),
+        )
+    }
+}
+
 pub async fn drive(gateway: Arc<Gateway>) {
     let call = super::own_call(gateway);
     loop {
@@ -89,6 +100,7 @@ pub async fn drive(gateway: Arc<Gateway>) {
             };
             tokio::select! {
                 Err(problem) = lead_schedules(&call) => tracing::warn!("schedules are held up: {problem}"),
+                Err(problem) = call.keep_roster() => tracing::warn!("schedules are held up: {problem}"),
                 () = keep_copies(&call) => {}
                 () = deposed => {}
             }
@@ -126,7 +138,7 @@ impl Call {
         let gauges = |tended: Arc<Tended>| {
             let schedule = tended.schedule();
             let (name, late_seconds) = (tended.name.clone(), self.late_seconds(&schedule));
-            schedule.settings().map(|_| Gauges {
+            schedule.is_listed().then(|| Gauges {
                 name,
                 late_seconds,
                 has_failed: schedule.is_failing(self.now()),
@@ -151,7 +163,7 @@ async fn lead_schedules(call: &Call) -> Result<(), Problem> {
             return Err(unexpected());
         };
         after = last;
-        for stored in changed {
+        for stored in changed.into_iter().filter(|it| it.name != ROSTER) {
             let name = stored.name.clone();
             let Ok(known) = Known::decode(stored) else {
                 tracing::error!("the schedule {name:?} cannot be read, so it makes no ticks");

@@ -19,6 +19,7 @@ mod driver;
 mod expiry;
 mod lines;
 mod plan;
+mod roster;
 pub mod routes;
 mod silence;
 mod store;

@@ -238,8 +238,11 @@ pub async fn delete(
     Path(name): Path<String>,
     Query(Once { once }): Query<Once>,
 ) -> Answered {
-    let delete = |schedule: &mut Schedule, world: &World<'_>| schedule.delete(world.may_start);
-    let mut known = call.change_existing(call.read_named(&name).await?, once, delete).await?;
+    let delete = |schedule: &mut Schedule, world: &World<'_>| {
+        schedule.is_listed().then(|| schedule.delete(world.may_start)).ok_or_else(|| unknown(&name))
+    };
+    let (mut known, _) =
+        call.change_once(call.read_named(&name).await?, once, false, delete).await?;
     let deadline = Instant::now() + call.timeout / 2;
     while known.schedule.is_forgetting() && known.schedule.settings().is_none() {
         if Instant::now() >= deadline {
@@ -284,7 +287,7 @@ pub async fn run(
             ..Problem::new(Code::Invalid, message)
         };
         match &world.grant {
-            _ if schedule.settings().is_none() => Err(unknown(&name)),
+            _ if schedule.settings().is_none() => Err(unset(&name, schedule)),
             _ if !world.may_start => Err(refuse(
                 "a restored cluster makes no ticks yet",
                 "run `waypoint cluster resume`",
@@ -329,6 +332,15 @@ fn unknown(name: &str) -> Problem {
     Problem::new(Code::NoSuchSchedule, format!("there is no schedule `{name}`"))
 }
 
+fn unset(name: &str, schedule: &Schedule) -> Problem {
+    if !schedule.is_lost {
+        return unknown(name);
+    }
+    let message = format!("the schedule `{name}` was lost with all the places that had it");
+    let remedy = "`waypoint schedule set` it again, or delete it".to_owned();
+    Problem { remedy, ..Problem::new(Code::PlaceLost, message) }
+}
+
 impl Call {
     /// Whether the cluster's format has schedules, even if this node has yet to hear of that.
     async fn finds_schedules(&self) -> Result<bool, Problem> {
@@ -364,7 +376,7 @@ impl Call {
 
     async fn find_schedule(&self, name: &str) -> Result<Known, Problem> {
         Some(self.read_named(name).await?)
-            .filter(|it| it.schedule.settings().is_some())
+            .filter(|it| it.schedule.is_listed())
             .ok_or_else(|| unknown(name))
     }
 
@@ -373,14 +385,14 @@ impl Call {
         known: Known,
         once: Option<u64>,
         change: impl Fn(&mut Schedule, &World<'_>),
-    ) -> Result<Known, Problem> {
+    ) -> Result<(), Problem> {
         let name = self.own_name(&known.stored.name);
         let change = |schedule: &mut Schedule, world: &World<'_>| {
-            schedule.settings().ok_or_else(|| unknown(&name))?;
+            schedule.settings().ok_or_else(|| unset(&name, schedule))?;
             change(schedule, world);
             Ok(())
         };
-        Ok(self.change_once(known, once, false, change).await?.0)
+        self.change_once(known, once, false, change).await.map(drop)
     }
 
     /// Carries out a client's request, unless that has been done, and says when it was. A second place then has it.

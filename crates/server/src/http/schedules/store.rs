@@ -15,6 +15,7 @@ use waypoint_place::schedules::{ScheduleCommand, ScheduleReply, StoredSchedule};
 use waypoint_place::{Command, Directory, Name, PlaceId, Reply, VERSION_16};
 use waypoint_schedule::Schedule;
 
+use super::roster::ROSTER;
 use crate::clock::wall_clock;
 use crate::http::gateway::{Call, unexpected};
 
@@ -51,16 +52,20 @@ impl Known {
         })
     }
 
-    /// Revisions follow the time of day, so that a keeper that has lost some goes on above its copies.
     fn revised(&self, schedule: Schedule) -> Known {
         let stored = StoredSchedule {
             name: self.stored.name.clone(),
-            revision: wall_clock().0.max(self.stored.revision + 1),
+            revision: next_revision(self.stored.revision),
             programs: Vec::from_iter(schedule.programs()),
             body: schedule.encode().into(),
         };
         Known { stored, schedule: Arc::new(schedule) }
     }
+}
+
+/// Revisions follow the time of day, so that a keeper that has lost some goes on above its copies.
+pub fn next_revision(revision: u64) -> u64 {
+    wall_clock().0.max(revision + 1)
 }
 
 impl Call {
@@ -95,6 +100,7 @@ impl Call {
                 reply => return Ok(reply),
             };
             try_join_all(self.directory().living().map(|place| self.gather_from(place))).await?;
+            self.note_lost_schedules().await?;
             self.ask_about_schedules(first, ScheduleCommand::Gathered(era)).await?;
         }
     }
@@ -164,6 +170,7 @@ impl Call {
     }
 
     pub(super) async fn read_schedules(&self, after: Name) -> Result<Vec<StoredSchedule>, Problem> {
+        let after = after.max(ROSTER.into());
         page_in(
             self.ask_first_keeper(ScheduleCommand::List { prefix: self.prefix(), after }).await?,
         )
@@ -300,7 +307,7 @@ fn shared_nodes(directory: &Directory, a: PlaceId, b: PlaceId) -> usize {
     nodes_of(directory, a).iter().filter(|it| nodes_of(directory, b).contains(it)).count()
 }
 
-fn page_in(reply: ScheduleReply) -> Result<Vec<StoredSchedule>, Problem> {
+pub fn page_in(reply: ScheduleReply) -> Result<Vec<StoredSchedule>, Problem> {
     if let ScheduleReply::Page(page) = reply { Ok(page) } else { Err(unexpected()) }
 }
 

@@ -22,6 +22,10 @@ impl Call {
         from: Option<i64>,
         count: usize,
     ) -> Option<api::Schedule> {
+        if schedule.is_lost {
+            let name = self.own_name(name);
+            return Some(api::Schedule { name, failed: true, lost: true, ..Default::default() });
+        }
         let settings = schedule.settings()?.clone();
         let (now, place) = self.in_world_of(name, self.now(), counts, |world| {
             // A tick that has come during a pause is skipped, whether or not the driver has seen to that yet.
@@ -53,6 +57,7 @@ impl Call {
             limits: settings.limits,
             late_seconds: self.late_seconds(&schedule),
             failed: schedule.is_failing(now),
+            lost: false,
         })
     }
 }
