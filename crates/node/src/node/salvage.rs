@@ -5,7 +5,7 @@
 //! until it has done three things:
 //!
 //! 1. The host has set the rows and the outcomes aside, in files that the operator can read.
-//! 2. The stand-in has the outcomes, and each home the images of its agents. Loss recovery waits
+//! 2. The stand-in has the outcomes and any schedules, and each home the images of its agents. Loss recovery waits
 //!    for this while the node is up, so that no outcome turns into a failure.
 //! 3. Each launch's registrar has its name, and so ensures that it gets an outcome. Two replicas that
 //!    are cut off from the rest of the cluster may have acknowledged launches of which no other place
@@ -209,7 +209,7 @@ impl Node {
             (salvage.postponed, salvage.due) = ([].into(), salvage.due.min(self.now.moment));
             salvage.unread.clear();
         }
-        for (place, Remains { state, is_set_aside, .. }) in &salvage.remains {
+        for (place, Remains { state, committed, is_set_aside, .. }) in &salvage.remains {
             if is_first && !is_set_aside {
                 self.outputs
                     .push(Output::SetAside { place: *place, state: Box::new(state.clone()) });
@@ -218,6 +218,14 @@ impl Node {
             let hides_launches = entry.is_some_and(|it| it.hides_launches);
             if stage == Stage::Outcomes {
                 salvage.unread.push_back(((*place, SalvageCursor::default()), Wanted::Everything));
+                let keeper = PlaceId(directory.registrars().start);
+                if self.topology.map.loss_recovery.iter().any(|it| it.lost.contains(&keeper)) {
+                    let has_program = |it: &_| self.code.programs().contains_key(it);
+                    for command in state.salvage_schedules(committed.as_ref(), keeper, has_program)
+                    {
+                        salvage.commands.entry(keeper).or_default().push_back(command);
+                    }
+                }
                 continue;
             }
             for (to, command) in state.salvage_launches(directory, hides_launches) {
@@ -256,7 +264,7 @@ impl Node {
         if round != salvage.round || !salvage.awaited.remove(&to) {
             return;
         }
-        if !matches!(reply, Some(Reply::Done | Reply::DoneInPart)) {
+        if !matches!(reply, Some(Reply::Done | Reply::DoneInPart | Reply::Schedule(_))) {
             salvage.due = self.now.moment + self.settings.ask_again_after;
             return;
         }
