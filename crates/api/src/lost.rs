@@ -54,8 +54,8 @@ impl Losses {
         }
     }
 
-    /// A batch of which no trace is left cannot be told from one that never was.
-    pub fn problem(&self, batch: &str) -> Option<Problem> {
+    /// A batch of which no trace is left cannot be told from one that never was. A launcher is a trace too.
+    pub fn problem(&self, batch: &str, has_launchers: bool) -> Option<Problem> {
         let list = |homes: &BTreeSet<String>| Vec::from_iter(homes.iter().cloned()).join(", ");
         if !self.awaited.is_empty() {
             let homes = list(&self.awaited.keys().cloned().collect());
@@ -67,7 +67,7 @@ impl Losses {
                  left no trace anywhere else; every other launch has its outcome",
                 list(&self.homes)
             )
-        } else if !self.is_known && !self.stand_ins.is_empty() {
+        } else if !self.is_known && !has_launchers && !self.stand_ins.is_empty() {
             let homes = list(&self.stand_ins);
             format!("nothing is known of `{batch}`, whose records may have been lost with {homes}")
         } else {

@@ -82,7 +82,7 @@ impl Client {
                     () = launching => {}
                 }
                 reader.read(Until::Ended).await?;
-                reader.report_losses()
+                reader.report_losses(true)
             }
         })
     }
@@ -120,7 +120,7 @@ impl Reader {
         if wait {
             watch.launchers().check_all_finished(&self.batch)?;
         }
-        self.report_losses()?;
+        self.report_losses(watch.launchers().has_any)?;
         match self.has_launches || watch.launchers().has_any {
             true => Ok(()),
             false => Err(Problem::no_such_batch(&self.batch).into()),
@@ -183,8 +183,10 @@ impl Reader {
         }
     }
 
-    fn report_losses(&self) -> Result<()> {
-        self.losses.problem(&self.batch).map_or(Ok(()), |problem| Err(problem.into()))
+    fn report_losses(&self, has_launchers: bool) -> Result<()> {
+        self.losses
+            .problem(&self.batch, has_launchers)
+            .map_or(Ok(()), |problem| Err(problem.into()))
     }
 
     fn page_request(

@@ -253,7 +253,7 @@ class Reader:
         """A batch of which no trace is left cannot be told from one that never was."""
         if self._lack_of_room is not None:
             raise self._lack_of_room
-        homes = self._lost_homes or (set() if self._is_known else self._stand_ins)
+        homes = self._lost_homes or (set() if self._exists() else self._stand_ins)
         if homes:
             names = ", ".join(sorted(homes))
             raise PlaceLost(

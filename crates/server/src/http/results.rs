@@ -178,8 +178,12 @@ pub async fn all(
         };
         // This comes first, because the report of a loss says that no other outcome is missing.
         let read = read.and_then(|()| watch.launchers().check_all_finished(&batch));
+        let is_traceless = all.losses.problem(&batch, false) != all.losses.problem(&batch, true);
+        let has_launchers = is_traceless && watch.poll().await.is_ok() && watch.launchers().has_any;
         let miscount = api::check_expected(&batch, options.expect, all.sent_count).err();
-        if let Some(error) = read.err().or_else(|| all.losses.problem(&batch)).or(miscount) {
+        if let Some(error) =
+            read.err().or_else(|| all.losses.problem(&batch, has_launchers)).or(miscount)
+        {
             let _ = all.sender.send(line(&Refusal { error }).into()).await;
         }
     };
