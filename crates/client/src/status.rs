@@ -22,7 +22,7 @@ const NODE_TIMEOUT: Duration = Duration::from_millis(2200);
 /// The number of nodes that have been tried doubles after each such interval, and reaches 600
 /// within a second.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(100);
-/// How long to spend asking the nodes that seem down whether their disks are full.
+/// How long to spend asking the nodes that seem down about their disks.
 const CONDITION_TIMEOUT: Duration = Duration::from_millis(250);
 /// A call that is answered sooner than this sends no probe.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -50,7 +50,7 @@ impl Client {
             }
         };
         let _ = timeout(STATUS_TIMEOUT, searching).await;
-        let _ = timeout(CONDITION_TIMEOUT, self.find_full_disks(&mut best)).await;
+        let _ = timeout(CONDITION_TIMEOUT, self.find_bad_disks(&mut best)).await;
         // A node of another cluster at one node's address must not hide what the others report.
         refusal.filter(|_| count_up(&best) == 0).map_or(Ok(best), Err)
     }
@@ -67,16 +67,17 @@ impl Client {
         timeout(CONDITION_TIMEOUT, refusals.next()).await.ok()?
     }
 
-    /// A node whose disk is full is silent to its peers, but still answers clients.
-    async fn find_full_disks(&self, status: &mut Status) {
+    /// A node whose disk is full, or whose reads hang, is silent to its peers, but still answers clients.
+    async fn find_bad_disks(&self, status: &mut Status) {
         let silent = stream::iter(status.nodes.iter_mut().filter(|node| !node.up));
-        silent.for_each_concurrent(REQUESTS_MAX, |node| self.ask_if_full(node)).await;
+        silent.for_each_concurrent(REQUESTS_MAX, |node| self.ask_about_disk(node)).await;
     }
 
-    async fn ask_if_full(&self, node: &mut NodeStatus) {
+    async fn ask_about_disk(&self, node: &mut NodeStatus) {
         let Some(id) = self.nodes.map_cache().map.find_node(&node.name) else { return };
-        if let Ok(Some(Condition { disk_full: true, .. })) = self.ask(id, "condition").await {
-            (node.up, node.disk_full) = (true, true);
+        if let Ok(Some(Condition { disk_full, disk_hung })) = self.ask(id, "condition").await {
+            (node.up, node.disk_full, node.disk_hung) =
+                (disk_full || disk_hung, disk_full, disk_hung);
         }
     }
 

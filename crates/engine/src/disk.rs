@@ -4,8 +4,9 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use rustix::fs::{Advice, OFlags, fadvise};
 use rustix::io::Errno;
 
@@ -13,6 +14,30 @@ const OUT_OF_FILES_PAUSE: Duration = Duration::from_millis(20);
 /// A direct read must begin at a multiple of the disk's block, in the file and in memory.
 const ALIGNMENT: usize = 4096;
 const DIRECT_READ_BYTES_MAX: usize = 1 << 20;
+
+static READS: Reads = Reads::new();
+
+/// The reads that wait for the disk. The thread that would report trouble may be in one of them, so any other can look here.
+struct Reads(Mutex<Option<(usize, Instant)>>);
+
+impl Reads {
+    const fn new() -> Reads {
+        Reads(Mutex::new(None))
+    }
+
+    fn begin(&self) {
+        self.0.lock().get_or_insert_with(|| (0, Instant::now())).0 += 1;
+    }
+
+    fn end(&self) {
+        let mut waiting = self.0.lock();
+        *waiting = waiting.filter(|it| it.0 > 1).map(|(count, _)| (count - 1, Instant::now()));
+    }
+
+    fn stalled_for(&self) -> Duration {
+        self.0.lock().map_or(Duration::ZERO, |(_, since)| since.elapsed())
+    }
+}
 
 /// An error of the system, by what a node must do about it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,6 +87,19 @@ pub fn patiently<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
     }
 }
 
+/// Runs a read that the page cache cannot serve.
+pub(crate) fn watched<T>(read: impl FnOnce() -> T) -> T {
+    READS.begin();
+    let result = read();
+    READS.end();
+    result
+}
+
+/// For how long reads of this process have waited for a disk, and none has ended.
+pub fn reads_stalled_for() -> Duration {
+    READS.stalled_for()
+}
+
 /// Reads what the disk holds of a synced file. The page cache may have a sound copy of what the disk has lost.
 pub fn read_uncached(path: &Path, offset: u64, into: &mut [u8]) -> io::Result<()> {
     match read_directly(path, offset, into) {
@@ -105,6 +143,17 @@ fn read_directly(path: &Path, mut offset: u64, into: &mut [u8]) -> io::Result<()
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reads_are_stalled_only_while_one_waits() {
+        let (reads, pause) = (Reads::new(), Duration::from_millis(2));
+        (0..2).for_each(|_| reads.begin());
+        reads.end();
+        std::thread::sleep(pause);
+        assert!(reads.stalled_for() >= pause);
+        reads.end();
+        assert_eq!(reads.stalled_for(), Duration::ZERO);
+    }
 
     #[test]
     fn any_range_is_read_and_none_beyond_the_end() {

@@ -22,7 +22,7 @@ use crate::block::{Index, room_in, take};
 use crate::cache::Cache;
 use crate::codec::Codec;
 use crate::descriptors::{Descriptors, Own};
-use crate::disk::{patiently, read_uncached};
+use crate::disk::{patiently, read_uncached, watched};
 use crate::reading::{DISK_COST, REQUEST_COST};
 use crate::walk::Walk;
 use crate::{Error, filter};
@@ -376,10 +376,10 @@ impl File {
     fn read_at(&self, file: &fs::File, offset: u64, bytes: &mut [u8]) -> io::Result<u64> {
         let mut result = Ok(REQUEST_COST);
         match read_if_cached(file, offset, bytes) {
-            None => file.read_exact_at(bytes, offset)?,
+            None => watched(|| file.read_exact_at(bytes, offset))?,
             Some(done) if done == bytes.len() => {}
             Some(done) => (self.folder.blocking)(&mut || {
-                let read = file.read_exact_at(&mut bytes[done..], offset + done as u64);
+                let read = watched(|| file.read_exact_at(&mut bytes[done..], offset + done as u64));
                 result = read.map(|()| REQUEST_COST + DISK_COST);
             }),
         }

@@ -7,11 +7,12 @@ use axum::extract::{Path, Query};
 use axum::response::Response as HttpResponse;
 use futures_util::future::join_all;
 use serde::Deserialize;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 use waypoint_api::{
     Capacity, Code, Condition, Identity, NodeStatus, PlaceStatus, Problem, Status, Totals, Usage,
 };
+use waypoint_engine::disk::reads_stalled_for;
 use waypoint_node::{
     ClusterMap, Counters, Edit, LedPlace, METADATA_GROUP, NodeId, Request, Response,
 };
@@ -26,6 +27,8 @@ use super::tables::new_session;
 
 /// Short enough that a client can ask a second node and still answer within 5 s.
 const PEER_TIMEOUT: Duration = Duration::from_millis(1500);
+const HUNG_READS_AFTER: Duration = Duration::from_secs(1);
+const HUNG_READS_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Check that this node's process is running and not frozen.
 #[utoipa::path(get, path = "/v1/health", operation_id = "get_health",
@@ -38,7 +41,17 @@ pub async fn health(_: Call) -> HttpResponse {
 #[utoipa::path(get, path = "/v1/condition", operation_id = "get_condition",
     tag = "cluster", responses((status = OK, body = Condition)))]
 pub async fn condition(Call { gateway, .. }: Call) -> Answered {
-    let view = own_view(&gateway).await?;
+    // The node's own thread reads the store too, and then cannot say that it hangs.
+    let hanging = async {
+        sleep(HUNG_READS_INTERVAL).await;
+        while reads_stalled_for() < HUNG_READS_AFTER {
+            sleep(HUNG_READS_INTERVAL).await;
+        }
+    };
+    let view = tokio::select! {
+        view = own_view(&gateway) => view?,
+        () = hanging => return Ok(json(&Condition { disk_full: false, disk_hung: true })),
+    };
     Ok(json(&Condition { disk_full: view.is_disk_full, disk_hung: view.is_disk_hung }))
 }
 
