@@ -84,7 +84,7 @@ fn describe(mut status: api::Status, rows_max: usize) -> String {
     }
     for NodeStatus { name, .. } in status.nodes.iter().filter(|it| it.disk_hung).take(rows_max) {
         summary += &format!(
-            "{name} takes no part, because its disk has stopped completing writes. Check the disk: \
+            "{name} takes no part, because its disk has stopped completing reads or writes. Check the disk: \
              the node carries on by itself when the disk responds\n"
         );
     }
