@@ -10,6 +10,7 @@
 //! [`launchers`] models how a reader of results knows that a batch is whole.
 //! [`registry`] models how a batch is cancelled or forgotten while places are offline.
 //! [`schedule`] runs a schedule's real decisions through one tick, with two drivers.
+//! [`keepers`] models how another place takes over the schedules while the one that keeps them is down.
 //! [`slots`] models how a transaction in an outside database commits exactly once.
 //!
 //! Liveness ("the protocol can always finish") is checked as an invariant: from each reachable
@@ -22,6 +23,7 @@ pub mod bookmark;
 pub mod cut;
 pub mod founding;
 pub mod handoff;
+pub mod keepers;
 pub mod launchers;
 pub mod outcomes;
 pub mod recovery;

@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use clap::Parser;
 use waypoint_model::{
-    bookmark, check, cut, founding, handoff, launchers, outcomes, recovery, registry, schedule,
-    slots,
+    bookmark, check, cut, founding, handoff, keepers, launchers, outcomes, recovery, registry,
+    schedule, slots,
 };
 
 #[global_allocator]
@@ -27,6 +27,7 @@ enum Protocol {
     Cut(cut::Cut),
     Founding(founding::FoundingModel),
     Handoff(handoff::Handoff),
+    Keepers(keepers::Keepers),
     Outcomes(outcomes::Outcomes),
     Launchers(launchers::Launchers),
     Registry(registry::Registry),
@@ -51,6 +52,7 @@ fn main() -> ExitCode {
         Protocol::Cut(model) => check(model, threads),
         Protocol::Founding(model) => check(model, threads),
         Protocol::Handoff(model) => check(model, threads),
+        Protocol::Keepers(model) => check(model, threads),
         Protocol::Outcomes(model) => check(model, threads),
         Protocol::Launchers(model) => check(model, threads),
         Protocol::Registry(model) => check(model, threads),

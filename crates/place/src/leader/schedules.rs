@@ -2,11 +2,13 @@
 
 use super::Leader;
 use crate::command::Rejection;
-use crate::common::version::VERSION_15;
+use crate::common::version::{VERSION_15, VERSION_16};
 use crate::host::Context;
 use crate::ids::{Name, PlaceId, Timestamp, owner_of};
 use crate::record::Change;
-use crate::schedules::{ScheduleChange, ScheduleCommand, ScheduleReply, StoredSchedule};
+use crate::schedules::{
+    Epoch, Epochs, ScheduleChange, ScheduleCommand, ScheduleReply, StoredSchedule,
+};
 
 impl Leader {
     pub(super) fn perform_on_schedules(
@@ -19,16 +21,26 @@ impl Leader {
         // A successor answers for a place only once it has taken over.
         let home = state.homes.get(&at).filter(|_| state.version >= VERSION_15);
         let (home, schedules) = (home.ok_or(Rejection::Busy)?, state.schedules());
+        let epochs = state.epochs();
         let revision_of =
             |new: &StoredSchedule| schedules.get(&new.name).map_or(0, |it| it.revision);
         let change = match command {
             ScheduleCommand::ListCopies { after } => {
                 return Ok(ScheduleReply::Page(schedules.page(&Name::default(), &after)));
             }
-            ScheduleCommand::KeepCopy { stored, .. } if revision_of(&stored) >= stored.revision => {
+            ScheduleCommand::Promise(epoch) => return self.set_epochs(epochs.promise(epoch)),
+            ScheduleCommand::Serve(epoch) => return self.set_epochs(epochs.serve(epoch)),
+            ScheduleCommand::Confirm { stored, .. } if !epochs.may_confirm(stored.revision) => {
+                return Ok(ScheduleReply::Outdated);
+            }
+            ScheduleCommand::KeepCopy { stored, .. } | ScheduleCommand::Confirm { stored, .. }
+                if revision_of(&stored) >= stored.revision =>
+            {
                 return Ok(ScheduleReply::Done);
             }
-            ScheduleCommand::KeepCopy { stored, .. } => ScheduleChange::Keep(stored),
+            ScheduleCommand::KeepCopy { stored, .. } | ScheduleCommand::Confirm { stored, .. } => {
+                ScheduleChange::Keep(stored)
+            }
             ScheduleCommand::TakeLines { plan, count } => {
                 if !home.whole_launch(&plan).is_some_and(|it| it.has_paused_after(count)) {
                     return Ok(ScheduleReply::Done);
@@ -55,7 +67,10 @@ impl Leader {
             // The committed state has yet to have the home.
             ScheduleCommand::Watch { .. } => return Err(Rejection::Busy),
             ScheduleCommand::Replace { stored, replaces, needs_room, .. } => {
-                if revision_of(&stored) != replaces || stored.revision <= replaces {
+                if revision_of(&stored) != replaces
+                    || stored.revision <= replaces
+                    || !epochs.serves(Epoch::of(stored.revision))
+                {
                     return Ok(ScheduleReply::Outdated);
                 }
                 if needs_room {
@@ -70,6 +85,16 @@ impl Leader {
         }
         self.draft.change(Change::Schedule(Box::new(change)));
         Ok(ScheduleReply::Done)
+    }
+
+    fn set_epochs(&mut self, epochs: Epochs) -> Result<ScheduleReply, Rejection> {
+        if self.draft.state().version < VERSION_16 {
+            return Err(Rejection::Busy);
+        }
+        if epochs != self.draft.state().epochs() {
+            self.draft.change(Change::Schedule(Box::new(ScheduleChange::Epochs(epochs))));
+        }
+        Ok(ScheduleReply::Epochs(epochs))
     }
 }
 

@@ -4,12 +4,14 @@
 //! schedule, and replaces it only for a writer that names the current revision. Other places keep copies, of which
 //! the higher revision stands. So copies can be merged in any order.
 //!
+//! - In a cluster with panels, another place takes over from a first keeper that is down (`epochs.rs`).
 //! - A retiring place sends all that it has to its successor, with its handover.
 //! - The stand-in of a lost first keeper serves only once it has been given the copies of every place, and those of the
 //!   lost places' surviving replicas. The loss recovery waits for the latter.
 //!
 //! All of this needs format 15.
 
+mod epochs;
 mod plan;
 mod store;
 
@@ -17,6 +19,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
+pub use self::epochs::{Epoch, Epochs, candidates};
 pub(crate) use self::plan::pause_line;
 pub use self::plan::{PLAN_ID, PLAN_LAUNCHER, PLAN_MARK, PLAN_READER, WHOLE_TICK};
 pub(crate) use self::store::Schedules;
@@ -48,7 +51,8 @@ pub enum ScheduleCommand {
     List { prefix: Name, after: Name },
     /// `Changes`: the first few after this one. It waits a while for some, and may come from a deposed leader.
     Watch { after: u64 },
-    /// `Done`, or `Outdated` unless the stored revision is `replaces`. Only what a client adds needs room.
+    /// `Done`, or `Outdated` unless the stored revision is `replaces`, and the place serves the new one's epoch.
+    /// Only what a client adds needs room.
     Replace { stored: StoredSchedule, replaces: u64, needs_room: bool, brings: Option<ProgramHash> },
     /// `Done`. The stand-in has been given every copy that there was in this era.
     Gathered(Era),
@@ -65,6 +69,14 @@ pub enum ScheduleCommand {
     ReadClock,
     /// `TimesOfDay`, from any place. It needs format 16.
     ReadTimeOfDay,
+
+    // These go to a candidate, and need format 16.
+    /// `Epochs`, as they are afterwards. With [`Epoch::NONE`] it only reads them.
+    Promise(Epoch),
+    /// `Epochs`, likewise.
+    Serve(Epoch),
+    /// Like `KeepCopy`, but `Outdated` if the place has promised an epoch after that of the revision.
+    Confirm { stored: StoredSchedule, brings: Option<ProgramHash> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,13 +94,19 @@ pub enum ScheduleReply {
     Clock(PlaceId, Timestamp),
     /// The earliest and the latest that it may be, if one of the clocks that the leader knows is wrong.
     TimesOfDay(Timestamp, Timestamp),
+    Epochs(Epochs),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ScheduleChange {
     Keep(StoredSchedule),
     Gathered(Era),
-    TakeLines { home: PlaceId, plan: LaunchKey },
+    TakeLines {
+        home: PlaceId,
+        plan: LaunchKey,
+    },
+    /// It needs format 16.
+    Epochs(Epochs),
 }
 
 impl StoredSchedule {
@@ -100,18 +118,18 @@ impl StoredSchedule {
 impl ScheduleCommand {
     pub(crate) fn program(&self) -> Option<ProgramHash> {
         match self {
-            ScheduleCommand::Replace { brings, .. } | ScheduleCommand::KeepCopy { brings, .. } => {
-                *brings
-            }
+            ScheduleCommand::Replace { brings, .. }
+            | ScheduleCommand::KeepCopy { brings, .. }
+            | ScheduleCommand::Confirm { brings, .. } => *brings,
             _ => None,
         }
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
         match self {
-            ScheduleCommand::Replace { stored, .. } | ScheduleCommand::KeepCopy { stored, .. } => {
-                stored.size_bytes()
-            }
+            ScheduleCommand::Replace { stored, .. }
+            | ScheduleCommand::KeepCopy { stored, .. }
+            | ScheduleCommand::Confirm { stored, .. } => stored.size_bytes(),
             _ => 0,
         }
     }

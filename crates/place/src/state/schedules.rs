@@ -12,8 +12,8 @@ use crate::common::version::VERSION_16;
 use crate::handoff::letter::Letter;
 use crate::ids::PlaceId;
 use crate::schedules::{
-    PLAN_LAUNCHER, REVISION_OF_LOST, ScheduleChange, ScheduleCommand, Schedules, StoredSchedule,
-    WHOLE_TICK, is_plan,
+    Epoch, Epochs, PLAN_LAUNCHER, REVISION_OF_LOST, ScheduleChange, ScheduleCommand, Schedules,
+    StoredSchedule, WHOLE_TICK, is_plan,
 };
 
 impl State {
@@ -23,6 +23,13 @@ impl State {
             if let StateOption::Schedules(all) = option { Some(&**all) } else { None }
         });
         stored.unwrap_or(&NONE)
+    }
+
+    pub(crate) fn epochs(&self) -> Epochs {
+        let stored = self.options.iter().find_map(|option| {
+            if let StateOption::ScheduleEpochs(epochs) = option { Some(*epochs) } else { None }
+        });
+        stored.unwrap_or_default()
     }
 
     /// Whether the launch is a tick's first, which must not be refused because its place has begun to retire.
@@ -51,6 +58,10 @@ impl State {
             ScheduleChange::Gathered(era) => {
                 self.change_schedules(|all| all.gathered = all.gathered.max(era))
             }
+            ScheduleChange::Epochs(epochs) => {
+                self.options.retain(|it| !matches!(it, StateOption::ScheduleEpochs(_)));
+                self.options.push(StateOption::ScheduleEpochs(epochs));
+            }
             ScheduleChange::TakeLines { home, plan } => {
                 self.with_launch(home, &plan, events, |launch, effects| launch.take_lines(effects))
             }
@@ -71,7 +82,8 @@ impl State {
         has_program: impl Fn(&ProgramHash) -> bool,
     ) -> Vec<Command> {
         // A copy is made of what has been committed, but an original may be a deposed leader's.
-        let has_originals = self.homes_held().any(|(id, _)| *id == first_keeper);
+        let has_originals = self.epochs().served != Epoch::NONE
+            || self.homes_held().any(|(id, _)| *id == first_keeper);
         let committed = committed.filter(|_| has_originals).unwrap_or(self).schedules();
         let mut commands = Vec::new();
         for mut stored in self.schedules().pages().flatten() {

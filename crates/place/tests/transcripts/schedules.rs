@@ -6,8 +6,8 @@ use waypoint_place::launchers::LauncherTag;
 use waypoint_place::schedules::ScheduleCommand::{Gathered, Get, KeepCopy, Replace, TakeLines};
 use waypoint_place::schedules::ScheduleReply::{Done, NeedsCopies, Outdated, Page};
 use waypoint_place::schedules::{
-    PLAN_ID, PLAN_LAUNCHER, PLAN_MARK, ScheduleCommand, ScheduleReply, StoredSchedule, TickName,
-    WHOLE_TICK, plan_batch,
+    Epoch, PLAN_ID, PLAN_LAUNCHER, PLAN_MARK, ScheduleCommand, ScheduleReply, StoredSchedule,
+    TickName, WHOLE_TICK, plan_batch,
 };
 use waypoint_place::{
     Command, Era, LaunchKey, Limits, NewLaunch, Phase, PlaceId, Rejection, Reply, Terms,
@@ -180,4 +180,27 @@ fn a_tick_s_first_launch_starts_although_its_place_has_closed_or_retired() {
             Some(if is_retired { "\"b\"" } else { "\"a\"" })
         );
     }
+}
+
+#[test]
+fn a_candidate_that_has_promised_a_later_epoch_takes_nothing_of_an_earlier_one() {
+    use ScheduleCommand::{Confirm, Promise, Serve};
+    let mut world = World::new();
+    let (first, later) = (Epoch::FIRST, Epoch::FIRST.next_of(1).1);
+    let of = |epoch: Epoch| epoch.revision_after(0, Default::default());
+    let confirm = |epoch| Confirm { stored: stored(of(epoch)), brings: None };
+    ask(&mut world, A, Promise(first));
+    assert_eq!(ask(&mut world, A, replace(0, 1)), Outdated);
+    assert_eq!(ask(&mut world, A, replace(0, of(first))), Outdated);
+    ask(&mut world, A, Serve(first));
+    assert_eq!(ask(&mut world, A, replace(0, of(first))), Done);
+    assert_eq!(ask(&mut world, B, confirm(first)), Done);
+    for place in [A, B] {
+        ask(&mut world, place, Promise(later));
+        world.flush(place);
+        world.restart(place);
+    }
+    ask(&mut world, A, Serve(first));
+    assert_eq!(ask(&mut world, A, replace(of(first), of(first) + 1)), Outdated);
+    assert_eq!([first, later].map(|it| ask(&mut world, B, confirm(it))), [Outdated, Done]);
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::{join, join_all, try_join_all};
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -15,7 +15,7 @@ use tokio::task::{Id, JoinSet};
 use tokio::time::{Instant, sleep};
 use waypoint_api::{Overlap, Problem};
 use waypoint_node::NodeMetrics;
-use waypoint_place::schedules::{ScheduleCommand, ScheduleReply, TickName};
+use waypoint_place::schedules::{Epoch, ScheduleCommand, ScheduleReply, TickName, candidates};
 use waypoint_place::{Command, Name, PlaceId, VERSION_16};
 use waypoint_schedule::{Counts, Expiry, Run, Schedule, Stage, World};
 
@@ -46,6 +46,7 @@ pub struct Driven {
     pub(super) room: Allowance,
     pub(super) silences: Silences,
     pub(super) clock: AgreedClock,
+    pub(super) epoch: Mutex<Epoch>,
 }
 
 /// One schedule, as the tasks that work on it share it.
@@ -74,8 +75,8 @@ pub struct Gauges {
 
 impl Default for Driven {
     fn default() -> Driven {
-        let (all, has_read, silences, clock) = Default::default();
-        Driven { all, has_read, room: Allowance::new(), silences, clock }
+        let (all, has_read, silences, clock, epoch) = Default::default();
+        Driven { all, has_read, room: Allowance::new(), silences, clock, epoch }
     }
 }
 
@@ -90,49 +91,75 @@ impl Driven {
 }
 
 pub async fn drive(gateway: Arc<Gateway>) {
-    let call = super::own_call(gateway);
+    let call = &super::own_call(gateway);
+    join(drive_while_leading(call), join_all([0, 1, 2].map(|it| stand_by_while_leading(call, it))))
+        .await;
+}
+
+async fn drive_while_leading(call: &Call) {
     loop {
-        if let Some(lead) = call.current_lead().await {
+        let (epoch, keeper) = (call.epoch(), call.first_keeper());
+        if let Some(lead) = call.current_lead(keeper).await {
             let deposed = async {
-                while call.current_lead().await == Some(lead) {
+                while call.epoch() == epoch && call.current_lead(keeper).await == Some(lead) {
                     sleep(LEAD_INTERVAL).await;
                 }
             };
             tokio::select! {
-                Err(problem) = lead_schedules(&call) => tracing::warn!("schedules are held up: {problem}"),
-                Err(problem) = call.keep_roster() => tracing::warn!("schedules are held up: {problem}"),
-                () = keep_copies(&call) => {}
+                Err(problem) = lead_schedules(call, epoch) => tracing::warn!("schedules are held up: {problem}"),
                 () = deposed => {}
             }
             call.gateway.schedules.has_read.store(false, Ordering::Relaxed);
             call.gateway.schedules.all.lock().clear();
+            if call.epoch() != epoch {
+                continue;
+            }
         }
         sleep(LEAD_INTERVAL).await;
     }
 }
 
+async fn stand_by_while_leading(call: &Call, candidate: usize) {
+    loop {
+        sleep(LEAD_INTERVAL).await;
+        let all = candidates(&call.directory()).filter(|_| call.epoch() != Epoch::LAST);
+        if let Some(all) = all
+            && let Some(lead) = call.current_lead(all[candidate]).await
+        {
+            let deposed = async {
+                while call.current_lead(all[candidate]).await == Some(lead) {
+                    sleep(LEAD_INTERVAL).await;
+                }
+            };
+            tokio::select! {
+                _ = call.stand_by(all, candidate) => {}
+                () = deposed => {}
+            }
+        }
+    }
+}
+
 impl Call {
-    /// The place that has the schedules, and the term, if this node leads it.
-    async fn current_lead(&self) -> Option<(PlaceId, u64)> {
-        let (map, keeper) =
-            (self.gateway.node.map(), self.directory().resolve(self.first_keeper()));
+    /// The place that answers for this keeper, and the term, if this node leads it.
+    async fn current_lead(&self, keeper: PlaceId) -> Option<(PlaceId, u64)> {
+        let (map, keeper) = (self.gateway.node.map(), self.directory().resolve(keeper));
         let is_loaded = self.is_finalized() && !map.is_placeholder() && !map.is_loading();
         if !is_loaded || !map.members(keeper).any(|node| node == self.gateway.me) {
             return None;
         }
         let metrics = self.gateway.node.metrics_of(self.gateway.me, u64::MAX).await?;
         self.note_time(&metrics);
-        self.lead_in(&metrics)
+        self.lead_in(&metrics, keeper)
     }
 
-    fn lead_in(&self, metrics: &NodeMetrics) -> Option<(PlaceId, u64)> {
-        let keeper = self.directory().resolve(self.first_keeper());
+    fn lead_in(&self, metrics: &NodeMetrics, keeper: PlaceId) -> Option<(PlaceId, u64)> {
+        let keeper = self.directory().resolve(keeper);
         metrics.led.iter().find(|led| led.place == keeper).map(|led| (keeper, led.term))
     }
 
     /// It is `None` unless this node drives the schedules.
     pub fn schedule_gauges(&self, metrics: &NodeMetrics) -> Option<Vec<Gauges>> {
-        self.lead_in(metrics)
+        self.lead_in(metrics, self.first_keeper())
             .filter(|_| self.gateway.schedules.has_read.load(Ordering::Relaxed))?;
         let all = Vec::from_iter(self.gateway.schedules.all.lock().values().cloned());
         let gauges = |tended: Arc<Tended>| {
@@ -148,17 +175,41 @@ impl Call {
     }
 }
 
-/// Follows the changes to all schedules. Dropping it ends all the tasks.
-async fn lead_schedules(call: &Call) -> Result<(), Problem> {
+/// Dropping it ends all the tasks.
+async fn lead_schedules(call: &Call, epoch: Epoch) -> Result<(), Problem> {
     // A stand-in gathers its copies before it answers this.
     let none = Name::default();
     persist(|| call.read_schedule(&none)).await?;
+    if call.epoch() != epoch {
+        return pending().await;
+    }
+    tokio::select! {
+        followed = follow_changes(call, call.keeper_in(epoch)) => followed,
+        kept = call.keep_roster() => kept,
+        kept = follow_map(call) => kept,
+        () = keep_copies(call) => Ok(()),
+    }
+}
+
+/// A cluster that is finalized gains candidates, and one of those may be lost. Either begins an epoch.
+async fn follow_map(call: &Call) -> Result<(), Problem> {
+    let mut directory = call.directory();
+    loop {
+        sleep(LEAD_INTERVAL).await;
+        let earlier = std::mem::replace(&mut directory, call.directory());
+        if (earlier.cluster_version, earlier.era()) != (directory.cluster_version, directory.era())
+        {
+            persist(|| call.find_first_keeper()).await?;
+        }
+    }
+}
+
+async fn follow_changes(call: &Call, keeper: PlaceId) -> Result<(), Problem> {
     // The first keeper may have gone on from an old disk. A tick would then overwrite the newer copies.
     join_all(call.other_keepers().into_iter().map(|keeper| call.gather_from(keeper))).await;
     let (mut tasks, mut after) = (JoinSet::new(), 0);
     loop {
-        let watch =
-            || call.ask_about_schedules(call.first_keeper(), ScheduleCommand::Watch { after });
+        let watch = || call.ask_about_schedules(keeper, ScheduleCommand::Watch { after });
         let ScheduleReply::Changes(changed, last) = persist(watch).await? else {
             return Err(unexpected());
         };

@@ -2,7 +2,7 @@
 //!
 //! A schedule is a document at a place (`store.rs`), and `waypoint_schedule` has the rules by which it changes. The
 //! node that leads that place runs the *driver* (`driver.rs`), which starts the ticks that are due, and sees each to its
-//! end (`tick.rs`). It is a client like any other: it reports as a launcher, and sends launches to their registrars.
+//! end (`tick.rs`). In a cluster with panels, another place takes over while that one is down (`succession.rs`). The driver is a client like any other: it reports as a launcher, and sends launches to their registrars.
 //!
 //! **Nothing depends on there being only one driver.** A deposed one may go on for a while, and another begins from
 //! the stored document. A write to that document applies only to the revision that it was made from. Everything else
@@ -23,6 +23,7 @@ mod roster;
 pub mod routes;
 mod silence;
 mod store;
+mod succession;
 mod tick;
 mod view;
 

@@ -14,7 +14,8 @@ use waypoint_place::{Name, PlaceId, VERSION_16};
 use waypoint_schedule::Schedule;
 
 use super::persist;
-use super::store::{next_revision, page_in};
+use super::store::page_in;
+use crate::clock::wall_clock;
 use crate::http::gateway::Call;
 
 /// No schedule has this name, and it comes before those of all.
@@ -40,7 +41,9 @@ impl Call {
             if names != names_in(roster.as_ref()) {
                 roster = Some(StoredSchedule {
                     name: ROSTER.into(),
-                    revision: next_revision(roster.map_or(0, |it| it.revision)),
+                    revision: self
+                        .epoch()
+                        .revision_after(roster.map_or(0, |it| it.revision), wall_clock()),
                     programs: Vec::new(),
                     body: serde_json::to_vec(&names).expect("names are plain data").into(),
                 });

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
-use futures_util::future::{join, join_all, try_join_all};
+use futures_util::future::{join, join_all, select_ok, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
 use waypoint_api::{Code, Problem};
 use waypoint_machine::ProgramHash;
-use waypoint_place::schedules::{ScheduleCommand, ScheduleReply, StoredSchedule};
+use waypoint_place::schedules::{Epoch, ScheduleCommand, ScheduleReply, StoredSchedule};
 use waypoint_place::{Command, Directory, Name, PlaceId, Reply, VERSION_16};
 use waypoint_schedule::Schedule;
 
@@ -52,10 +52,10 @@ impl Known {
         })
     }
 
-    fn revised(&self, schedule: Schedule) -> Known {
+    fn revised(&self, schedule: Schedule, epoch: Epoch) -> Known {
         let stored = StoredSchedule {
             name: self.stored.name.clone(),
-            revision: next_revision(self.stored.revision),
+            revision: epoch.revision_after(self.stored.revision, wall_clock()),
             programs: Vec::from_iter(schedule.programs()),
             body: schedule.encode().into(),
         };
@@ -63,21 +63,14 @@ impl Known {
     }
 }
 
-/// Revisions follow the time of day, so that a keeper that has lost some goes on above its copies.
-pub fn next_revision(revision: u64) -> u64 {
-    wall_clock().0.max(revision + 1)
-}
-
 impl Call {
-    /// It is a registry if the cluster has those, and then spans regions. It may have retired or been lost since.
-    pub(super) fn first_keeper(&self) -> PlaceId {
-        PlaceId(self.directory().registrars().start)
-    }
-
     /// The places that are to have copies.
     pub(super) fn other_keepers(&self) -> Vec<PlaceId> {
         let (mut places, copies) = places_for_copies(&self.directory(), self.first_keeper());
         places.truncate(copies);
+        let seconds = self.seconds_in(self.epoch());
+        places.retain(|it| !seconds.contains(it));
+        places.extend(seconds);
         places
     }
 
@@ -93,6 +86,10 @@ impl Call {
     }
 
     async fn ask_first_keeper(&self, command: ScheduleCommand) -> Result<ScheduleReply, Problem> {
+        // A keeper that has been replaced refuses a write by itself.
+        if !matches!(command, ScheduleCommand::Replace { .. }) {
+            self.find_first_keeper().await?;
+        }
         loop {
             let first = self.first_keeper();
             let era = match self.ask_about_schedules(first, command.clone()).await? {
@@ -107,6 +104,10 @@ impl Call {
 
     /// Gives the first keeper the copies that this place has.
     pub(super) async fn gather_from(&self, place: PlaceId) -> Result<(), Problem> {
+        self.copy_all(place, self.first_keeper()).await
+    }
+
+    pub(super) async fn copy_all(&self, place: PlaceId, to: PlaceId) -> Result<(), Problem> {
         let mut after = Name::default();
         loop {
             let page = page_in(
@@ -114,8 +115,7 @@ impl Call {
             )?;
             let Some(last) = page.last() else { return Ok(()) };
             after = last.name.clone();
-            try_join_all(page.iter().map(|it| self.copy_schedule(it, place, self.first_keeper())))
-                .await?;
+            try_join_all(page.iter().map(|it| self.copy_schedule(it, place, to))).await?;
         }
     }
 
@@ -125,13 +125,22 @@ impl Call {
         from: PlaceId,
         to: PlaceId,
     ) -> Result<(), Problem> {
+        let keep = |brings| ScheduleCommand::KeepCopy { stored: stored.clone(), brings };
+        self.send_with_programs(keep, from, to).await.map(drop)
+    }
+
+    async fn send_with_programs(
+        &self,
+        command: impl Fn(Option<ProgramHash>) -> ScheduleCommand,
+        from: PlaceId,
+        to: PlaceId,
+    ) -> Result<ScheduleReply, Problem> {
         let mut brings = None;
         loop {
-            let keep = ScheduleCommand::KeepCopy { stored: stored.clone(), brings };
-            let ScheduleReply::Lacks(program) = self.ask_about_schedules(to, keep).await? else {
-                return Ok(());
-            };
-            brings = Some(self.bring(program, from).await?);
+            match self.ask_about_schedules(to, command(brings)).await? {
+                ScheduleReply::Lacks(program) => brings = Some(self.bring(program, from).await?),
+                reply => return Ok(reply),
+            }
         }
     }
 
@@ -190,10 +199,12 @@ impl Call {
             if self.directory().cluster_version < VERSION_16 {
                 schedule.keep_to_format_15();
             }
-            if schedule == *known.schedule {
+            // A revision of an earlier epoch could still be replaced by another that was never confirmed.
+            let (epoch, replaces) = (self.epoch(), known.stored.revision);
+            if schedule == *known.schedule && (Epoch::of(replaces) >= epoch || replaces == 0) {
                 return Ok((known, result));
             }
-            let (revised, replaces) = (known.revised(schedule), known.stored.revision);
+            let revised = known.revised(schedule, epoch);
             let stored = revised.stored.clone();
             let replace = ScheduleCommand::Replace { stored, replaces, needs_room, brings };
             match self.ask_first_keeper(replace).await? {
@@ -207,9 +218,29 @@ impl Call {
         }
     }
 
-    /// Succeeds once a second place has this revision, so that the loss of no one place undoes it. Any place will do,
-    /// since a stand-in gathers the copies of all. The driver makes those that the other keepers lack.
+    /// Succeeds once a second place has this revision, so that the loss of no one place undoes it. The driver makes the
+    /// copies that the other keepers lack.
     pub(super) async fn spread_schedule(&self, stored: &StoredSchedule) -> Result<(), Problem> {
+        let epoch = Epoch::of(stored.revision);
+        let (keeper, seconds) = (self.keeper_in(epoch), self.seconds_in(epoch));
+        let confirm = |brings| ScheduleCommand::Confirm { stored: stored.clone(), brings };
+        if epoch >= self.epoch() {
+            if seconds.is_empty() {
+                return self.spread_to_any_place(stored).await;
+            }
+            let asking = seconds
+                .into_iter()
+                .map(|it| Box::pin(self.send_with_programs(confirm, keeper, it)));
+            if select_ok(asking).await?.0 == ScheduleReply::Done {
+                return Ok(());
+            }
+            self.find_first_keeper().await?;
+        }
+        Err(Problem::new(Code::Unavailable, "another place has taken over the schedules meanwhile"))
+    }
+
+    /// Any will do, since a stand-in gathers the copies of all.
+    async fn spread_to_any_place(&self, stored: &StoredSchedule) -> Result<(), Problem> {
         let (first, deadline) = (self.first_keeper(), Instant::now() + self.timeout);
         let (directory, silent) = (self.directory(), self.silent_places());
         let (mut places, copies) = places_for_copies(&directory, first);
