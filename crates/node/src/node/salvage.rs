@@ -219,7 +219,10 @@ impl Node {
             if stage == Stage::Outcomes {
                 salvage.unread.push_back(((*place, SalvageCursor::default()), Wanted::Everything));
                 let keeper = PlaceId(directory.registrars().start);
-                if self.topology.map.loss_recovery.iter().any(|it| it.lost.contains(&keeper)) {
+                let keepers =
+                    waypoint_place::schedules::candidates(directory).unwrap_or([keeper; 3]);
+                let mut lost = self.topology.map.loss_recovery.iter().flat_map(|it| &it.lost);
+                if lost.any(|it| keepers.contains(it)) {
                     let has_program = |it: &_| self.code.programs().contains_key(it);
                     for command in state.salvage_schedules(committed.as_ref(), keeper, has_program)
                     {

@@ -24,4 +24,6 @@ pub enum StateOption {
     Listed(Arc<crate::agent::cancellation::Listed>),
     /// It needs format 16.
     Walk(Box<super::loss_walk::Walk>),
+    /// It needs format 16.
+    ScheduleEpochs(crate::schedules::Epochs),
 }
