@@ -13,7 +13,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hyper::Method;
 use tokio::time::{sleep, timeout};
-use waypoint_map::{ClusterMap, NodeEntry};
+use waypoint_map::{ClusterMap, NodeEntry, NodeId};
 use waypoint_place::{Directory, Listing, PlaceId};
 
 use crate::api::{Code, Problem};
@@ -41,6 +41,14 @@ impl MapCache {
     pub fn new(map: ClusterMap) -> Result<MapCache> {
         let origins = map.nodes.iter().map(origin).collect::<Result<_>>()?;
         Ok(MapCache { directory: Arc::new(map.directory()), origins, map })
+    }
+
+    /// The nodes of the same region and zone, if the cluster has those. When one freezes, they may all have frozen, and each
+    /// would take seconds to give up on.
+    pub fn neighbours_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let site = |it: NodeId| self.map.node(it).map(|entry| (&entry.region, &entry.zone));
+        let own = site(node).filter(|it| *it != (&None, &None));
+        self.map.node_ids().filter(move |it| own.is_some() && site(*it) == own)
     }
 
     fn listings(&self) -> impl Iterator<Item = &Listing> {
@@ -127,5 +135,28 @@ impl Client {
             error => Problem::new(Code::Internal, error.to_string()),
         })?;
         directory.find(name).ok_or_else(|| Problem::no_such_place(name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_are_neighbours_only_within_a_region_or_a_zone() {
+        let neighbours = |sites: [(Option<&str>, Option<&str>); 3]| {
+            let entry = |(region, zone): (Option<&str>, Option<&str>)| NodeEntry {
+                region: region.map(str::to_owned),
+                zone: zone.map(str::to_owned),
+                http_address: "localhost:1".to_owned(),
+                ..NodeEntry::default()
+            };
+            let map = ClusterMap { nodes: sites.map(entry).into(), ..ClusterMap::new(vec![NodeEntry::default()], 1, 1) };
+            Vec::from_iter(MapCache::new(map).unwrap().neighbours_of(NodeId(0)).map(|it| it.0))
+        };
+        let (a, b) = (Some("a"), Some("b"));
+        assert_eq!(neighbours([(a, None), (b, None), (a, None)]), [0, 2]);
+        assert_eq!(neighbours([(None, a), (None, a), (None, b)]), [0, 1]);
+        assert!(neighbours([(None, None); 3]).is_empty());
     }
 }

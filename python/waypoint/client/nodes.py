@@ -148,6 +148,8 @@ class Nodes:
         self._examiner = Examiner(directory)
         self._trusts_one = directory.is_operators_own()
         self._suspects: set[Node] = set()
+        # They may have frozen with a suspect of their region, so they are avoided until they answer a probe.
+        self._doubted: set[Node] = set()
         self._probed_at: dict[Node, float] = {}
         # Whether any node has shown that it belongs to this cluster.
         self._is_found = False
@@ -167,7 +169,7 @@ class Nodes:
         self._pool.clear()
 
     def seems_alive(self, node: Node) -> bool:
-        if node not in self._suspects:
+        if node not in self._suspects and node not in self._doubted:
             return True
         self._probe_if_due(node)
         return False
@@ -197,6 +199,8 @@ class Nodes:
             if is_overdue or (node in self._suspects and self._probed_at.get(node, 0) > started):
                 if is_overdue or most_in_flight >= CROWDED_BYTES:
                     self._doublings = max(self._doublings, min(doublings + 1, DOUBLINGS_MAX))
+                if node.region is not None:
+                    self._doubted.update(it for it in self.map_cache.nodes if it.region == node.region)
                 raise Silent(f"{node.name} does not answer")
             self._probe_if_due(node)
 
@@ -277,6 +281,7 @@ class Nodes:
             if head.status != HTTPStatus.MISDIRECTED_REQUEST:
                 self._is_found = True
             self._suspects.discard(node)
+            self._doubted.discard(node)
             if version := head.getheader("Waypoint-Map"):
                 self._removals.renew()
                 self._catch_up(node, version)
