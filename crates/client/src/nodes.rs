@@ -221,6 +221,8 @@ impl Nodes {
             biased;
             response = self.exchange(node, request, place_timeout) => response?,
             () = self.until_hopeless(node, place_timeout) => {
+                let map_cache = self.map_cache();
+                map_cache.neighbours_of(node).for_each(|it| self.suspect(it));
                 return Err(RetryReason::Silent("it does not answer".to_owned()));
             }
         };
