@@ -91,7 +91,7 @@ def schedules_after_two_nodes(places):
 
 def schedules_after_their_keepers(*dead):
     """The schedule is at depot-0, and its copies at depot-3 and depot-6. depot-N is on the three nodes from nN on."""
-    with Stage(11, 11) as stage:
+    with Stage(12, 12) as stage:
         set_schedule(stage, "0 1 * * *", "depot-8", 10)
         stage.command("schedule", "pause", "night")
         time.sleep(5)  # The copies and the roster follow within about a second.
@@ -126,6 +126,38 @@ def ticks_without(*dead):
         return "ticks go on"
 
 
+def ticks_without_a_registry(then):
+    """Two dead nodes take the registry that keeps the schedules, with its panel. A fifth of all batches need that panel."""
+    with Stage(14, 28) as stage:
+        (program := stage.folder / "count.py").write_text(COUNT)
+        for name in ("uk", "eu"):
+            stage.command("schedule", "set", name, program, "--cron=* * * * * *", "--place=depot-3", "--overlap=allow")
+        stage.command("schedule", "pause", "eu")
+        dead = stage.status()["registries"][0]["replicas"][:2]
+        lost = groups_on(stage.status(), dead)
+
+        def ticks_go_on(what):
+            since = time.time() + 1
+            wait_until(lambda: any(it > since for it in stage.dump("inventory", "depot-3").values()), what, 60)
+
+        def paused():
+            listed = from_lines(stage.command("schedule", "list", "--json", timeout_s=60))
+            return {it["name"]: it["paused"] for it in listed}
+
+        stage.kill(*dead)
+        ticks_go_on("a tick runs without the keeper")
+        require(paused() == {"eu": True, "uk": False}, f"without the keeper: {paused()}")
+        stage.command("schedule", "pause", "uk", timeout_s=60)
+        stage.command("schedule", "resume", "eu", timeout_s=60)
+        if then == "lost":
+            give_up(stage, dead, lost, together=True)
+        else:
+            stage.heal()
+        require(paused() == {"eu": False, "uk": True}, f"once the keeper is {then}: {paused()}")
+        ticks_go_on(f"a tick runs once the keeper is {then}")
+        return "ticks and changes go on"
+
+
 CASES = {
     "schedules-after-two-nodes-die": lambda: schedules_after_two_nodes(60),
     "schedules-control": lambda: schedules_after_two_nodes(62),
@@ -133,6 +165,8 @@ CASES = {
     "keepers-leave-nothing": lambda: schedules_after_their_keepers(*(f"n{it}" for it in range(9))),
     "missed-tick-after-two-losses": lambda: tick_at_a_healthy_place(6),
     "missed-tick-control": lambda: tick_at_a_healthy_place(45),
+    "registry-down": lambda: ticks_without_a_registry("back"),
+    "registry-down-and-lost": lambda: ticks_without_a_registry("lost"),
     "keeper-down": lambda: ticks_without("n0", "n1"),
     "one-node-down": lambda: ticks_without("n0"),
 }
