@@ -151,7 +151,10 @@ mod tests {
                 http_address: "localhost:1".to_owned(),
                 ..NodeEntry::default()
             };
-            let map = ClusterMap { nodes: sites.map(entry).into(), ..ClusterMap::new(vec![NodeEntry::default()], 1, 1) };
+            let map = ClusterMap {
+                nodes: sites.map(entry).into(),
+                ..ClusterMap::new(vec![NodeEntry::default()], 1, 1)
+            };
             Vec::from_iter(MapCache::new(map).unwrap().neighbours_of(NodeId(0)).map(|it| it.0))
         };
         let (a, b) = (Some("a"), Some("b"));

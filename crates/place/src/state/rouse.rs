@@ -33,7 +33,8 @@ impl State {
     pub(crate) fn next_alarm(&self) -> Option<Timestamp> {
         let dues = self.next_sleeper().map(|(due, _)| due).into_iter();
         let dues = dues.chain(self.homes.values().filter_map(Home::next_timeout));
-        let due = dues.chain(self.is_sweeping().then_some(self.clock)).min();
+        let due =
+            dues.chain((self.is_sweeping() || self.is_recounting()).then_some(self.clock)).min();
         due.filter(|_| !matches!(self.lifecycle, Lifecycle::HandedOver { .. }))
     }
 
@@ -70,6 +71,7 @@ impl State {
         self.sweep_next_resident(events);
         self.end_next_sleep(events);
         self.time_out_next_receiver(events);
+        self.recount_next_outcomes();
     }
 
     fn end_next_sleep(&mut self, events: &mut Vec<Event>) -> Option<()> {

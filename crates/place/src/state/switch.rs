@@ -21,6 +21,7 @@ impl State {
             self.relist_what_was_heard();
             self.list_fewer_failed_children();
             self.tell_of_earlier_launchers();
+            self.begin_recount();
         }
     }
 

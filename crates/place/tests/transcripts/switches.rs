@@ -1,7 +1,8 @@
 //! What a switch to a later version does with the state that exists.
 
 use waypoint_place::{
-    BASE_VERSION, Command, LaunchKey, Limits, OwnerMessage, Reply, VERSION_14, VERSION_15,
+    BASE_VERSION, Command, InspectQuery, LaunchKey, Limits, OwnerMessage, Reply, VERSION_14,
+    VERSION_15, View,
 };
 
 use crate::launches::{launch, lose, outcomes};
@@ -92,4 +93,23 @@ def main():
         go_through(&mut world, versions);
         assert_eq!(failures(&world.finish()), ["Unsupported"; 2], "{versions:?}");
     }
+}
+
+#[test]
+fn cancelled_children_that_version_13_left_out_are_counted_once() {
+    let mut world = of_version_13();
+    for (version, ids) in [(VERSION_14, 0..9), (waypoint_place::VERSION_16, 9..14)] {
+        for id in ids.map(|it| it.to_string()) {
+            launch(&mut world, A, &id, "def main(_): [spawn(sleep, 3600) for _ in range(2)]");
+            world.pass(1.0);
+            world.ask(A, Command::Cancel(LaunchKey { id: id.into(), ..the_launch() }));
+            world.pass(3.0);
+        }
+        go_through(&mut world, &[version]);
+    }
+    let query = InspectQuery::Failures("batch".into());
+    let Reply::View(view) = world.ask(A, Command::Inspect(query.into())) else { panic!() };
+    let View::Failures { failed_children, groups, .. } = *view else { panic!() };
+    let in_groups = groups.0.values().map(|it| it.failed_children).sum();
+    assert_eq!((failed_children, in_groups), (28, 28));
 }
