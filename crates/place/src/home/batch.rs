@@ -193,12 +193,21 @@ impl Batch {
         }
     }
 
-    /// If `main` has returned, nothing else in the batch's counts shows that some of the launch's work was not done.
     pub fn note_cancelled_children(&mut self, outcome: &Outcome, clock: Timestamp, version: u8) {
-        let cancelled =
-            outcome.failures.iter().filter(|it| outcome.result.is_ok() && it.is_cancellation());
-        let children = cancelled.map(|report| Failed::new(outcome.id.clone(), report, clock));
-        self.note_failed_children(&outcome.id, &Vec::from_iter(children), version);
+        self.note_failed_children(&outcome.id, &outcome.cancelled_children(clock), version);
+    }
+
+    /// Takes the true numbers of children that have failed for some causes.
+    pub(crate) fn raise_counts_to(&mut self, found: FailureGroups) {
+        for group in found.0.into_values() {
+            let counted = &mut self.failure_groups.of(&group.example).failed_children;
+            let missing = group.failed_children.saturating_sub(*counted);
+            *counted += missing;
+            self.failed_children += missing;
+            if missing > 0 && self.children_of_ended.len() < FAILURES_LISTED_MAX {
+                self.children_of_ended.push(group.example);
+            }
+        }
     }
 
     /// An earlier format listed the failed children of every running launch.
@@ -243,6 +252,13 @@ impl Batch {
 }
 
 impl Outcome {
+    /// If `main` has returned, nothing else in a batch's counts shows that some of the launch's work was not done.
+    pub(crate) fn cancelled_children(&self, clock: Timestamp) -> Vec<Failed> {
+        let cancelled =
+            self.failures.iter().filter(|it| self.result.is_ok() && it.is_cancellation());
+        cancelled.map(|report| Failed::new(self.id.clone(), report, clock)).collect()
+    }
+
     pub(super) fn failed_children(&self, clock: Timestamp) -> Vec<Failed> {
         let failed = self.failures.iter().filter(|report| !report.is_cancellation());
         failed.map(|report| Failed::new(self.id.clone(), report, clock)).collect()

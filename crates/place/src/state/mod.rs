@@ -27,6 +27,7 @@ pub mod outside;
 mod parked;
 mod particulars;
 mod queue;
+mod recount;
 mod registry;
 pub mod residents;
 mod restore;

@@ -26,4 +26,6 @@ pub enum StateOption {
     Walk(Box<super::loss_walk::Walk>),
     /// It needs format 16.
     ScheduleEpochs(crate::schedules::Epochs),
+    /// It needs format 16.
+    Recount(Box<super::recount::Recount>),
 }
