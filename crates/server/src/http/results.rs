@@ -207,8 +207,13 @@ async fn check_exists(
             watch.until_batch_may_exist().await?;
             continue;
         }
-        // After a loss, the stream says instead that the batch may have been lost without trace.
-        return if call.directory().losses().next().is_some() { Ok(()) } else { Err(problem) };
+        // If the stream reads a stand-in, it says instead that the batch may have been lost without trace.
+        let has_losses = call.directory().losses().next().is_some();
+        return if has_losses && call.registries_of(batch).is_none() {
+            Ok(())
+        } else {
+            Err(problem)
+        };
     }
     Ok(())
 }
