@@ -75,7 +75,7 @@ pub enum ListLine {
 pub struct History {
     #[serde(flatten)]
     pub launch: ListedLaunch,
-    /// `main`, or eight hex digits.
+    /// `main`, or eight hex digits. It has sixteen if another agent has the same eight.
     pub agent: String,
     /// The first, and the last 127.
     pub visits: Vec<Visit>,

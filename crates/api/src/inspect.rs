@@ -106,7 +106,7 @@ pub struct FailedChild {
     pub batch: String,
     /// That of its launch.
     pub id: String,
-    /// Eight hex digits.
+    /// Eight hex digits, which two of very many children may share.
     pub agent: String,
     #[serde(rename = "type")]
     pub kind: String,
@@ -161,7 +161,7 @@ pub enum LaunchStatus {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Agent {
-    /// `main`, or eight hex digits.
+    /// `main`, or eight hex digits. It has sixteen if another agent has the same eight.
     pub id: String,
     /// Whether it serves a `ref`.
     pub server: bool,

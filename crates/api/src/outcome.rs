@@ -84,7 +84,7 @@ pub enum Ending {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Report {
-    /// `main`, or eight hex digits, as in the `repr` of the agent's handle.
+    /// `main`, or eight hex digits, as in the `repr` of the agent's handle. It has sixteen if another has the same eight.
     #[serde(default)]
     pub agent: String,
     pub error: Fault,
