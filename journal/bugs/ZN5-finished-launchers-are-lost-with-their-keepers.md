@@ -10,4 +10,4 @@
 
 **Test.** `absences::finished_launchers_and_plans_stay_finished_when_their_keepers_are_lost_together`.
 
-**Cost.** Two more small writes for each launcher, and up to 200 ms at its end if one of those places is offline. A launcher that ended under an earlier release has no such copies, and still needs `close` after the loss.
+**Cost.** Two more small writes for each launcher, and up to 200 ms at its end if one of those places is offline. At the switch to format 16, each keeper sends its witness the launchers of earlier releases (`an_end_from_before_format_16_outlasts_its_keeper` in `place/tests/transcripts/launchers.rs`).

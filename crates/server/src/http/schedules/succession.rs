@@ -78,6 +78,10 @@ impl Call {
             (FuturesUnordered::from_iter(all.map(ask)), Vec::new(), Vec::new());
         while !has_lost_one() {
             match asking.next().await {
+                // No other may take over until the first has given one of them its earlier revisions.
+                Some((place, Ok(epochs))) if place == all[0] && epochs.promised == Epoch::FIRST => {
+                    promised.push(Epoch::NONE)
+                }
                 Some((_, Ok(epochs))) => promised.push(epochs.promised),
                 Some((place, Err(_))) => silent.push(place),
                 None => return Err(self.explain_silence(&silent).await),
