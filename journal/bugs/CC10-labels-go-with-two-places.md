@@ -1,11 +1,13 @@
-# CC10. A launch loses its labels with its home and its registrar, although replicas of both survive.
+# CC10. A launch lost its labels with its home and its registrar, although replicas of both survived.
 
-**How it showed.** Two of six nodes died, with two of twelve places. The third node of each ran throughout. Of 200 launches whose agents were at a healthy place, 19 ended with empty `labels`, so `list --label` never finds them.
-With five nodes and 100 places, all 60 such launches did. Repeating the launch does not bring the labels back. The guide says that a launch whose first place is declared lost keeps its labels. Those whose agents were at the lost home do keep them.
+**How it showed.** Two of six nodes died, with two of twelve places. The third node of each ran throughout. Of 200 launches whose agents were at a healthy place, 19 ended with empty `labels`, so `list --label` never found them.
 
 **Found by** an independent tester (a model).
 
-**Cause,** from reading the code. Labels travel with a claim's arguments, and the first to name a launch to the stand-in decides what its record has. `report_live_agents` in `crates/place/src/state/loss_recovery.rs` names it without arguments, during the recovery.
-A surviving replica names its launches only after the recovery, in `salvage_launches`.
+**Cause.** A surviving replica named its launches, with their labels, only after the loss recovery. By then the stand-in had rebuilt them from their agents, and had often judged them.
 
-**Test.** `lost_labels:labels-after-two-losses` in `tests/cases/` fails. `lost_labels:labels-control` loses one place, and passes.
+**Fix.** The replica sends the labels and the start with its outcomes, for which the recovery waits (`place/src/state/particulars.rs`). They travel as the state that an agent has left, so they create no launch, wait on disk, and are counted for room.
+
+**Tests.** `lost_labels:labels-after-two-losses` in `tests/cases/`, and `any_replica_of_the_home_or_the_registrar_restores_the_labels_and_the_start` in `place/tests/transcripts/finding.rs`.
+
+**Cost.** Format 16. With no replica of either place the labels are gone, and `list` exits 1 as before.

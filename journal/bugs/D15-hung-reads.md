@@ -1,7 +1,12 @@
-# D15. A node whose reads hang is shown as down.
+# D15. A node whose reads hung was shown as down.
 
-**This is open.** Its places fail over, and no answer is wrong.
+**How it showed.** `status` called the node `down` although its process ran. Its places failed over, and no other answer was wrong.
 
-**The cause.** A quiet node reads its store on its own thread, so it cannot say what is wrong. [Entry 281](../decisions/281-deleting-ranges.md#reads-from-a-hung-disk) says what a fix would take.
+**The cause.** A quiet node reads its store on its own thread, so it could not say what was wrong.
 
-**The test.** The case `store:hung-reads` is expected to fail. It first requires a right dump while the reads hang, and that part holds.
+**The fix.** The store notes since when its reads have waited for the disk (`engine/src/disk.rs`). `GET /v1/condition`, which `status` already sent to every silent node, looks at that without the node's thread.
+[Entry 281](../decisions/281-deleting-ranges.md#reads-from-a-hung-disk) had considered only keeping that thread alive, which takes far more.
+
+**The test.** The case `store:hung-reads`.
+
+**What it cost.** Two short locks for each read that misses the page cache. The console, which asks only through peers, still calls such a node unreachable.

@@ -22,9 +22,9 @@ That leaves those registrars, and the moment between the answers and the batch, 
 
 In release 0.4 such a time is the node's clock at its start plus the time since, so it misses a clock that was mended later. That was DA9. This release sends the clock as it is, and takes the old kind only for a bound.
 
-## Ticks while the keeper is down (KB26) are still open
+## Ticks while the keeper is down (KB26)
 
-These were thought through, and none was built.
+These were thought through. [Decision 1230](1230-another-registry-takes-over-the-schedules.md) built the second.
 
 | option | what stands in the way |
 |---|---|

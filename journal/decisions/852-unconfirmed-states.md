@@ -17,4 +17,4 @@ Every release carries a traceback unchanged, and prints it. The API derives `unc
 
 ## What is left
 
-A follower learns of commits late, so some states are marked that did take effect. The states among a launch's leftovers have no mark.
+A follower learns of commits late, so some states are marked that did take effect. Leftovers are marked [by another rule](../bugs/KB13-leftovers-were-not-marked.md).
