@@ -26,9 +26,8 @@ Independent testers (models) left these. Only one section is confirmed on real p
 - `Lanes::next` looks only at a tenant's oldest ready lane, so `cancel --kill` may wait while that owner rests.
 - The beat widens by 2 ms a window in which a command to the metadata group, made under an old map, can pass `must_ignore`.
 - A worker that times out while it is being woken can stay confined to some cores.
-- `list_shelf` uses a tally without checking its era, so a loss during a `list` could hide launches.
 - `Spans::reruns_end` is shared by all owners, and does not shrink when a batch is killed.
-- A change to a schedule that was confirmed through a fallback copy may be lost with its keeper. One slow clock of two may make skipped ticks due again.
+- One slow clock of two may make skipped ticks due again.
 
 ## Tests that have had no second reader
 
