@@ -461,3 +461,4 @@
 | [1211](1211-programs-are-linked-on-demand.md) | Programs are linked on demand |
 | [1220](1220-a-float-is-a-float8.md) | A float is a `float8`, except where it is itself stored or cast as a `numeric` |
 | [1221](1221-a-call-is-marked-when-its-host-is-ready.md) | A call is marked when its host is ready |
+| [1230](1230-another-registry-takes-over-the-schedules.md) | Another registry takes over the schedules |
