@@ -44,6 +44,11 @@ def all_are_done(hosts, count):
     return f"the largest node took {hosts.peak_mb:.0f} MB, and all ended in {time.monotonic() - began:.0f} s"
 
 
+def open_together(hosts):
+    """Every place has the row before any agent wakes. A later write would wait behind all of them."""
+    hosts.load("scratch", [(place, "open", time.time() + 5) for place in hosts.places])
+
+
 def wake_together(kind, count=400, fails_over=False):
     with Hosts() as hosts:
         launch(hosts, "waiter.py", kind, count, "--on-failure", "hold")
@@ -51,7 +56,7 @@ def wake_together(kind, count=400, fails_over=False):
         if kind == "retry":
             # `retry` resumes only the launches that are held by then, and only if it runs to its end.
             hosts.attempt("results", "b", "--wait", timeout_s=180)
-        hosts.load("scratch", [(place, "open", 1) for place in hosts.places])
+        open_together(hosts)
         if kind in ("retry", "cancel"):
             hosts.attempt(kind, "b")
         if fails_over:
@@ -113,7 +118,7 @@ def shared_limit():
         with Background(measure):
             launch(hosts, "waiter.py", "join", 200)
             wait_for_total(hosts, "ready", 200)
-            hosts.load("scratch", [(place, "open", 1) for place in hosts.places])
+            open_together(hosts)
             story = f"{all_are_done(hosts, 200)}; together the nodes took {max(sums):.0f} MB"
         require(max(sums) <= 1600, story)
         return story

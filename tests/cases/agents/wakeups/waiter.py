@@ -1,6 +1,6 @@
-"""Waits on disk with much data, until its place has the row `open`. Then it moves."""
+"""Waits on disk with much data, until the time in its place's row `open`. Then it moves."""
 
-from waypoint import here, me, now, places, rebind, receive, ref, send, sleep, spawn, travel
+from waypoint import here, me, now, places, rebind, receive, ref, send, sleep, sleep_until, spawn, travel
 
 stock = rebind("scratch")
 
@@ -16,6 +16,7 @@ class Catalogue:
 def until_open(receiver=None):
     while not stock.get("open"):
         sleep(1)
+    sleep_until(stock.get("open"))
     if receiver:
         send(receiver, "open")
 
