@@ -7,6 +7,7 @@ import multiprocessing
 
 import judge
 import loads
+import outages
 import secrecy
 from verdict import CHECKS, Verdict
 
@@ -263,7 +264,8 @@ class Falsehoods:
         yield "progress", self.adding("progress", what="settled", holds=False, text="")
         yield "tolerates", self.adding("progress", what="tolerated", holds=False, text="")
         yield "registries", self.adding("progress", what="regional", holds=False, text="")
-        for what in ("bookmark", "damage", "halt", "mail"):
+        yield "zones", self.adding("progress", what="zone", holds=False, text="")
+        for what in ("bookmark", "damage", "halt", "mail", "offline"):
             yield what, self.adding("progress", what=what, holds=False, text="")
         yield "stuck disk", self.adding("progress", what="disk", holds=False, text="")
         write = first((it for it in self.events["write"] if it["status"] == 200), "write")
@@ -310,7 +312,8 @@ def all_falsehoods(events):
         falsehoods.about_the_cluster(),
         secrecy.falsehoods(events),
     )
-    of_loads = [(it.falsehoods(events), functools.partial(judge_load, it)) for it in loads.ALL]
+    parts = [outages, *loads.ALL]
+    of_loads = [(it.falsehoods(events), functools.partial(judge_load, it)) for it in parts]
     for group, verdict_on in [(general, judge.judge), *of_loads]:
         before = verdict_on(events).violations
         for promise, changes in group:
@@ -331,4 +334,5 @@ def falsify(events):
     with multiprocessing.get_context("fork").Pool(WORKERS) as pool:
         caught = pool.map(is_caught, range(len(told)), chunksize=1)
     missed = [promise for promise, was_caught in zip(told, caught) if not was_caught]
-    return len(told), missed + [promise for promise in CHECKS if promise not in told]
+    idle = () if events["run"][0].get("has_finding") else loads.finding.CHECKS
+    return len(told), missed + [promise for promise in CHECKS if promise not in (*told, *idle)]

@@ -290,6 +290,9 @@ class Episodes:
         if nodes.regions:
             nodes.regions[node] = self.rng.choice(sorted(set(nodes.regions.values())))
             flags += ["--region", nodes.regions[node]]
+        if nodes.zones:
+            nodes.zones[node] = self.rng.choice(sorted(set(nodes.zones.values())))
+            flags += ["--zone", nodes.zones[node]]
         if is_alone := len(nodes.nodes) == 1:
             nodes.note("tokens replaced")
             nodes.growth = [now(), NEVER]
@@ -308,7 +311,7 @@ class Episodes:
             nodes.growth[1] = now()
 
     def _spare_node(self):
-        """A node whose region, or the cluster, keeps three without it."""
+        """A node whose region, or the cluster, keeps three without it, and whose zone keeps one."""
         nodes, region = (
             [node for node in self.nodes.nodes if node not in self.nodes.leaving],
             self.nodes.regions.get,
@@ -316,6 +319,8 @@ class Episodes:
         spare = [
             node for node in nodes if sum(region(other) == region(node) for other in nodes) > 3
         ]
+        zones = list(map(self.nodes.zones.get, nodes))
+        spare = [node for node in spare if zones.count(self.nodes.zones.get(node)) > 1]
         return (
             self.rng.choice(spare) if spare and len(nodes) >= self.settings["nodes"] - 1 else None
         )

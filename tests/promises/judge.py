@@ -11,6 +11,7 @@ import bidders
 import judge_cluster
 import judge_errands
 import loads
+import outages
 import secrecy
 from judge_launches import Launches
 from judge_tickets import Tickets
@@ -136,7 +137,7 @@ def judge_clients(events):
 def judge(events):
     verdict = judge_clients(events)
     judge_cluster.judge(events, verdict, Timeline(events))
-    for load in (loads.batches, *loads.ALL):
+    for load in (loads.batches, outages, *loads.ALL):
         load.judge(events, verdict.check, Timeline(events))
     backups.judge(events, verdict.check, judge_clients)
     secrecy.judge(events, verdict.check)

@@ -54,6 +54,8 @@ def progress(events, check, _timeline):
         "settled": "progress",
         "tolerated": "tolerates",
         "regional": "registries",
+        "zone": "zones",
+        "offline": "offline",
         "bookmark": "bookmark",
         "disk": "stuck disk",
         "damage": "damage",

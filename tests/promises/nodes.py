@@ -43,7 +43,7 @@ class Nodes(Fleet):
         self.settings, self.folder, self.history = settings, folder, history
         self._config = folder / "cluster"
         self.named = len(self.nodes)
-        self.regions = {}
+        self.regions, self.zones = {}, {}
         self.removed = []
         self.binaries = {}  # Of the nodes that are to start on another than the usual one.
         self.may_refuse = (
@@ -80,6 +80,9 @@ class Nodes(Fleet):
             if backup
             else ["init", self._config, *sizes]
         )
+        if count := self.settings["zones"]:
+            self.zones = {node: "xyzw"[network.index(node) % count] for node in self.nodes}
+            making += ["--zones", ",".join(self.zones.values())]
         succeeded(harness.waypoint("cluster", *making, "--hosts", hosts))
         self.read_authority()
         sources = Path(__file__).resolve().parent.glob("*.c")

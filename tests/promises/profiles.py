@@ -11,6 +11,7 @@ BASE = {
     "nodes": 5,
     "places": 12,
     "regions": 0,
+    "zones": 0,
     "cores": [
         1,
         2,
@@ -35,6 +36,7 @@ BASE = {
     "tolerated_share": 0.15,  # Of episodes, those of `lasting.py`.
     "killed_share": 0.3,  # Of the operator's commands, those that are killed within 0.3 s, and given again.
     "cuts_regions": False,  # Each lasting fault cuts a region off.
+    "outage": None,  # One of `outages.py`, which follows every episode.
     "wrong_clocks": False,
     "power_cuts": False,
     "cached_share": 0,  # Of nodes, those that cannot write directly. See cached.c.
@@ -53,6 +55,7 @@ BASE = {
     "only_load": None,  # One of `loads/`, in place of them all and of the errands.
     "has_extra_loads": False,
     "has_schedules": False,
+    "has_finding": False,
     "tellers": 6,
     "teller_gap_s": 0.03,
     "grants_share": 0.5,  # Of runs, those in which tokens are granted and revoked all the time.
@@ -71,6 +74,8 @@ BRISK = {
 }
 BRISK |= {"outages_s": [0, 0, 0.2, 0.8, 1.5]}
 REQUESTS = {"has_extra_loads": True, "only_load": "sends", "waves_max": 2, "tellers": 2}
+FINDING = BRISK | {"only_load": "finding", "places": 9, "waves_max": 2, "tellers": 1}
+OUTAGES = {"only_load": "sends", "cores": [1], "waves_max": 2, "tellers": 2, "tolerated_share": 0}
 KNOWN = {"replace_after_s": 600, "waves_max": 6, "seconds": 20, "killed_share": 0}
 
 PROFILES = {
@@ -114,6 +119,17 @@ PROFILES = {
     # Drivers of schedules are deposed in the middle of their plans.
     "schedules": {"has_schedules": True, "nodes": 4, "places": 6, "waves_max": 2, "tellers": 0}
     | {"acts": DISKS + PLACES, "tolerated_share": 0, "fault_gap_s": 1},
+    # Launches are listed and traced while their homes fail over and retire, and while those are lost.
+    "finding": FINDING | {"always": ["retire", "add_place"], "acts": DISKS + NODES + PLACES},
+    "finding-losses": FINDING
+    | {"always": ["lose_place"], "acts": ["wipe", "add_place"], "places": 6},
+    # A zone is lost after each change of the nodes.
+    "zones": OUTAGES | {"outage": "zone", "zones": 3, "nodes": 6, "acts": [*NODES, "add_place"]},
+    # Batches avoid a region or a depot that is offline.
+    "offline-region": OUTAGES
+    | {"outage": "region", "regions": 3, "nodes": 9, "tls": True, "acts": ["wipe", "add_place"]},
+    "offline-depot": OUTAGES
+    | {"outage": "depot", "nodes": 14, "places": 28, "acts": ["wipe"], "replace_after_s": 600},
     # Outages that outlast the timeouts of leases, removals, requests and the cache of code.
     "long": {
         "nodes": 6,

@@ -21,6 +21,7 @@ from history import History, read
 from limits import KnownLimits
 from network import Network
 from nodes import Nodes
+from outages import Outages, layout
 from places import Places
 from power import PoweredNodes, keep_bookmarks_apart
 from storm import Storm
@@ -79,9 +80,10 @@ def drive(nodes, history, network, new_binary):
     places = Places(nodes.places, settings["lasting_places"], history)
     waves = Waves(nodes, places, history)
     clerks = Clerks(nodes, places, waves)
-    episodes = (KnownLimits if settings["known_limits"] else Episodes)(
-        nodes, places, waves, Storm(nodes, network, rng, clerks.ambush), rng
-    )
+    kind = KnownLimits if settings["known_limits"] else Outages if settings["outage"] else Episodes
+    episodes = kind(nodes, places, waves, Storm(nodes, network, rng, clerks.ambush), rng)
+    if not settings["is_upgraded"]:
+        history.write("first layout", **layout(episodes.whole))
     clients = clerks.start_tellers(stop)
     if settings["is_upgraded"]:
         batches = upgrade.run_the_release(waves, episodes.storm, new_binary)
@@ -99,6 +101,8 @@ def drive(nodes, history, network, new_binary):
         clients += [crew.start(load.keep_running, clerks, stop) for load in loads.EXTRA]
     if settings["has_schedules"]:
         clients += [crew.start(loads.schedules.keep_running, clerks, stop)]
+    if settings["has_finding"]:
+        clients += [crew.start(loads.finding.keep_running, clerks, stop)]
     clients += clerks.start(stop)
     try:
         time.sleep(2)

@@ -105,6 +105,12 @@ CHECKS = {
     "sessions": (152, "A database session shows no other agent's state, and keeps its rules"),
     "ticks": (190, "A tick launches each line once or keeps it, and is done only if all is well"),
     "serving": (153, "declare-lost refuses a place that serves, unless it is forced"),
+    "list": (191, "list gives each launch that passes its filters once, and only to its owner"),
+    "labels": (192, "A launch's labels never change, and outlive its home"),
+    "history": (193, "history gives the first visit and the last 127, with their lines and times"),
+    "zones": (194, "Replicas keep to three zones, and the loss of one stops no place"),
+    "offline": (195, "A batch that avoids an offline place is read, cancelled and forgotten"),
+    "panels": (196, "A cluster has registries as documented, and two deaths stop at most one"),
 }
 
 

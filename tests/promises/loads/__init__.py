@@ -14,6 +14,7 @@ from . import (
     databases,
     deadlines,
     drops,
+    finding,
     growers,
     holds,
     ledger,
@@ -30,9 +31,9 @@ from . import (
     tides,
 )
 
-__all__ = ["ALL", "EXTRA", "SHARING", "batches", "nights", "schedules"]
+__all__ = ["ALL", "EXTRA", "SHARING", "batches", "finding", "nights", "schedules"]
 
 SHARING = [archive, calls, crowds, databases, growers, holds, ledger, roles, rollout, sends, tides]
 # The requests behind past bugs. Only some profiles add them, since they would slow the others' batches.
 EXTRA = [chronicles, cursors, drops, mistakes, repairs, riddles, scripts, sheets]
-ALL = [*SHARING, *EXTRA, deadlines, nights, schedules]
+ALL = [*SHARING, *EXTRA, deadlines, finding, nights, schedules]

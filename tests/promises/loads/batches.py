@@ -9,23 +9,26 @@ from waves import AGENTS
 
 
 class Batch:
-    def __init__(self, nodes, name, agent, launches, *flags):
+    def __init__(self, nodes, name, agent, launches, *flags, token=None):
         """Launches it. `ids` are those that were acknowledged: a lost registrar refuses its share."""
-        self.nodes, self.name = nodes, name
+        self.nodes, self.name, self._token = nodes, name, token
         self._command = ["launch", AGENTS / agent, "--batch", name, *flags]
         self._lines = to_lines(launches)
-        nodes.history.write("side batch", batch=name)
+        nodes.history.write("side batch", batch=f"@ann/{name}" if token else name)
         self.ids = [line["id"] for line in self._send()["out"]]
+
+    def _run(self, role, *args, **options):
+        return self.nodes.run(role, *args, token=self._token, **options)
 
     def _send(self):
         while True:
-            done = self.nodes.run("side launch", *self._command, stdin=self._lines)
+            done = self._run("side launch", *self._command, stdin=self._lines)
             if not refusals.has_given_up(done) or crew.aborted.wait(1):
                 return done
 
     def read(self, role, **about):
         while True:
-            done = self.nodes.run(role, "results", self.name, "--wait", ids=self.ids, **about)
+            done = self._run(role, "results", self.name, "--wait", ids=self.ids, **about)
             if not refusals.has_given_up(done) or crew.aborted.wait(1):
                 return done
             self._send()
