@@ -114,6 +114,22 @@ class Falsehoods:
         yield "loss", [(outcome, "failures", [{"error": {"type": "PlaceLost"}}])]
         yield "commands", [(reading, "status", 1)]
 
+    def about_losses(self):
+        def losing(*places):
+            lost = [{"event": "place", "place": it, "stage": "losing", "t": 0} for it in places]
+            return [(self.events, "place", lost)]
+
+        def failing(role, err):
+            waves = (it for it in self.events[role] if it["batch"][0] == "w")
+            done = first((it for it in waves if it["status"] == 0 and it["args"][0] == role), role)
+            return [(done, "status", 1), (done, "err", err)]
+
+        one, two = losing("depot-98"), losing("depot-98", "depot-99")
+        yield "commands", failing("launch", "a place is lost") + one
+        yield "commands", failing("results", "a place is lost") + one
+        yield "commands", failing("launch", "something else") + two
+        yield "commands", failing("cancel", "a place is lost") + two
+
     def about_agents(self):
         def is_done(wanted):
             return lambda plan, outcome: outcome["status"] == "done" and wanted(plan)
@@ -215,7 +231,10 @@ class Falsehoods:
             "unwinding",
             self.with_rows("depot-0", {f"{self.errand('killed')[1]}/main/1/repaid": 1}),
         )
-        for promise, kind, row in (("killed", "killed", "9999"), ("cleanup", "tidier", "9999/lent")):
+        for promise, kind, row in (
+            ("killed", "killed", "9999"),
+            ("cleanup", "tidier", "9999/lent"),
+        ):
             yield promise, self.with_rows("depot-0", {f"{self.errand(kind)[1]}b/{row}": 1})
         yield (
             "dropped step",
@@ -304,6 +323,7 @@ def all_falsehoods(events):
     falsehoods = Falsehoods(events)
     general = itertools.chain(
         falsehoods.about_launches(),
+        falsehoods.about_losses(),
         falsehoods.about_agents(),
         falsehoods.about_clients(),
         falsehoods.about_errands(),

@@ -74,6 +74,10 @@ class Timeline:
             if self.when(place, "losing") < ended and self.when(place, "lost") > began
         }
 
+    def may_hide_launches(self, time):
+        """Every launch is known at two places, so it takes two losses to hide one."""
+        return len(self.losses_during(0, time)) > 1
+
     def was_lost_with_another(self, place):
         return len(self.losses_during(self.when(place, "losing"), self.when(place, "lost"))) > 1
 

@@ -71,7 +71,7 @@ class Launches:
             self.flood(flood)
         for done in self.events["repeat"]:
             is_named = refusals.has_conflict(done) or refusals.has_given_up(done)
-            may_be_unknown = self.timeline.losses_during(0, done["ended"]) and not done["out"]
+            may_be_unknown = self.is_harmed(done, 0) and not done["out"]
             self.check(
                 "conflict",
                 (is_named and not done["out"]) or may_be_unknown,
@@ -102,15 +102,26 @@ class Launches:
     def has_given_up(self, done, began):
         return refusals.has_given_up(done) and self.timeline.had_fault(began, done["ended"])
 
+    def is_harmed(self, done, began):
+        """Whether losses excuse a command. One alone excuses it only if it names a place that is going."""
+        ended, places = done["ended"], done.get("places", ())
+        is_hidden = self.timeline.may_hide_launches(ended) and (
+            done["args"][0] != "launch" or "lost" in done["err"]
+        )
+        has_met_one = any(it == "newest" or self.timeline.may_be_gone(it, ended) for it in places)
+        return bool(self.timeline.losses_during(began, ended)) and (is_hidden or has_met_one)
+
     def outcomes(self, batch, began, ids, homes, is_raced=False):
         """Judges the commands of a batch. Returns each id's first outcome, and when that was read."""
         acknowledged, outcomes, read_at = {}, {}, {}
         for role in ("launch", "repeat", "cancel", "forget"):
             for done in self.calls[role][batch]:
                 self.totals["fair refusals"] += self.has_given_up(done, began)
-                is_excused = self.timeline.losses_during(began, done["ended"]) or self.has_given_up(
-                    done, began
-                )
+                is_excused = self.is_harmed(done, began)
+                if role == "cancel":
+                    known = acknowledged.keys() & done["ids"]
+                    is_excused &= all(homes(name) & self.timeline.lost for name in known)
+                is_excused |= self.has_given_up(done, began)
                 is_excused = is_excused or (
                     (is_raced or role == "repeat") and refusals.has_conflict(done)
                 )
@@ -129,10 +140,7 @@ class Launches:
                     acknowledged = dict.fromkeys(answered, done) | acknowledged
         for reading in self.calls["results"][batch] + self.calls["stream"][batch]:
             lines = [line for line in reading["out"] if "id" in line]
-            seen, is_excused = (
-                {line["id"] for line in lines},
-                self.timeline.losses_during(began, reading["ended"]),
-            )
+            seen = {line["id"] for line in lines}
             self.check(
                 "one outcome",
                 len(seen) == len(lines) and seen <= set(ids),
@@ -142,7 +150,7 @@ class Launches:
             self.totals["fair refusals"] += self.has_given_up(reading, began)
             if reading["role"] == "results":
                 claims_all = reading["status"] == 0
-                is_excused = is_excused or may_fail
+                is_excused = may_fail or self.is_harmed(reading, began)
                 self.check(
                     "commands",
                     claims_all or is_excused,
@@ -268,8 +276,7 @@ class Launches:
                         name in [line["id"] for line in done["out"]],
                     )
                     is_excused = has_won and (
-                        refusals.has_given_up(done)
-                        or self.timeline.losses_during(wave["t"], done["ended"])
+                        refusals.has_given_up(done) or self.is_harmed(done, wave["t"])
                     )
                     self.check(
                         "conflict",

@@ -34,6 +34,10 @@ def idle_plan(place):
     return {"kind": "solo", "routes": [[[place, 0, "t", 0]]], "blocks": 0, "loud": False}
 
 
+def first_places(launches):
+    return sorted({launch["place"] for launch in launches})
+
+
 class Waves:
     def __init__(self, nodes, places, history):
         self.nodes, self.places, self.history, self.settings = (
@@ -139,6 +143,7 @@ class Waves:
     def send(self, role, batch, command, launches, token=None, **options):
         if not options.get("is_rival"):
             self.inputs.setdefault(batch, (command, launches, token))
+        options["places"] = first_places(launches)
         while True:
             done = self.nodes.run(
                 role, *command, stdin=to_lines(launches), token=token, batch=batch, **options
@@ -186,7 +191,8 @@ class Waves:
 
         self.history.write("wave", batch=batch, fate="run", launches=[launch], rivals=[])
         args = ["run", self.program(batch), *map(json.dumps, launch["args"]), "--fuel", 30_000_000]
-        self.nodes.run("results", *args, parse=as_outcome, batch=batch)
+        stops = sorted({stop[0] for route in plan["routes"] for stop in route})
+        self.nodes.run("results", *args, parse=as_outcome, batch=batch, places=stops)
 
     def stream(self, rng, batch, launches, suspended_s=0):
         """Feeds a `launch` slowly. A `results --wait` that begins meanwhile has to print every outcome."""
@@ -225,7 +231,7 @@ class Waves:
                 out,
                 harness._text(err),
                 from_lines,
-                {"batch": batch, "is_broken": is_broken},
+                {"batch": batch, "is_broken": is_broken, "places": first_places(launches)},
             )
             harness._end([client])
         reader.join()

@@ -57,5 +57,5 @@ def outcomes(reading, check):
 
 def judge(events, check, timeline):
     for done in events["side launch"]:
-        is_excused = timeline.losses_during(0, done["ended"])
+        is_excused = timeline.may_hide_launches(done["ended"])
         check("commands", done["status"] == 0 or is_excused, f"{done['args']}: {done['err']}")

@@ -126,13 +126,10 @@ class Tours:
                 self.outcomes[key] = outcome
                 self.read_at.setdefault(key, reading["ended"])
 
-    def may_be_hidden(self, time):
-        return len(self.timeline.losses_during(0, time)) > 1
-
     def may_fail(self, done):
         """A search gives up on a silent place, and says so."""
         began, ended = done["began"], done["ended"]
-        has_cause = self.timeline.had_fault(began, ended) or self.may_be_hidden(ended)
+        has_cause = self.timeline.had_fault(began, ended) or self.timeline.may_hide_launches(ended)
         has_cause = has_cause or self.timeline.losses_during(began, ended)
         return done["status"] == 1 and bool(done["err"]) and bool(has_cause)
 
@@ -151,7 +148,9 @@ class Tours:
 
     def labels(self, key, line, time):
         is_right = line["labels"] == self.launches[key]["labels"]
-        is_right |= not line["labels"] and self.may_be_hidden(time) and self.is_harmed(key)
+        is_right |= (
+            not line["labels"] and self.timeline.may_hide_launches(time) and self.is_harmed(key)
+        )
         self.check("labels", is_right, f"at {time:.1f}, {key} has the labels {line['labels']}")
 
     def statuses(self, key, done):
