@@ -108,6 +108,9 @@ class Falsehoods:
             [(report, "trail", [["depot-0", "refused", "unknown", place, left, at]] + trail[1:])],
         )
         yield "time", [(report, "trail", [trail[0][:5] + [left - 100]] + trail[1:])]
+        healed = [(self.events, "episode", []), (self.events, "fault", [])]
+        healed += self.adding("calm", t=left / 1000 + 0.1)
+        yield "doubt", [(report, "trail", [trail[0][:5] + [left + 11_000]] + trail[1:]), *healed]
         yield "code", [(report, "release", "another")]
         yield "first wins", [(outcome, "result", {"impostor": report})]
         yield "gone", self.adding("place", place=trail[1][0], stage="closed", t=0)

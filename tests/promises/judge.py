@@ -92,6 +92,11 @@ class Timeline:
         """The longest stretch between these times in which no fault held."""
         return max([min(ended, last) - max(began, first) for first, last in self._calms], default=0)
 
+    def doubt_s(self, began, ended):
+        """For how long after a healing something went on that had begun before it."""
+        healings = (it for it in self._calms if began < it[0] < ended)
+        return max((min(ended, last) - first for first, last in healings), default=0)
+
     def _faults_near(self, began, ended):
         """Those between `ended` and the last time before `began` that the cluster was whole."""
         since = self._wholes[bisect.bisect(self._wholes, began) - 1]

@@ -9,7 +9,8 @@ import oracle
 import refusals
 
 NEVER = float("inf")
-LONGEST_DOUBT_S = 35  # The documents say 10 s, or up to 32 s on nodes that are short of CPU.
+LONGEST_DOUBT_S = 10  # From a healing.
+LONGEST_WAIT_S = 35  # Of any other hop or sleep, while no fault holds.
 SLACK_S = (
     0.02  # Agents round their times to a millisecond, and a step's clock may run a little ahead.
 )
@@ -529,9 +530,12 @@ class Run:
                     self.totals["waits of over 10 s with no fault"] += calm_s > 10
                     self.check(
                         "progress",
-                        calm_s < LONGEST_DOUBT_S,
+                        calm_s < LONGEST_WAIT_S,
                         f"{who} waited for {place} until {ended:.1f}, for {calm_s:.1f} s with no fault",
                     )
+                if stop and (doubt_s := self.timeline.doubt_s(began, ended)):
+                    text = f"{who} was on its way to {place} {doubt_s:.1f} s after a healing, at {ended:.1f}"
+                    self.check("doubt", doubt_s <= LONGEST_DOUBT_S, text)
             clock, slept = ended, slept + nap
             if stop == "newest":
                 newest = self.timeline.newest_open(began - SLACK_S, ended + SLACK_S)

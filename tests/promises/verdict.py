@@ -111,6 +111,7 @@ CHECKS = {
     "zones": (194, "Replicas keep to three zones, and the loss of one stops no place"),
     "offline": (195, "A batch that avoids an offline place is read, cancelled and forgotten"),
     "panels": (196, "A cluster has registries as documented, and two deaths stop at most one"),
+    "doubt": (197, "Every hop that a fault held up ends within 10 s of the healing"),
 }
 
 
