@@ -294,6 +294,14 @@ class Falsehoods:
         yield "saved", self.adding("saved", place=write["place"], keys=[])
         declared = {"args": ["place", "declare-lost", "depot-0"], "status": 0, "err": ""}
         yield "serving", self.adding("operate", **declared, began=1, ended=1)
+        drop = {"args": ["table", "drop", "t"], "role": "operate", "status": 0, "err": ""}
+        drop |= {"event": "command"}
+        tried, dropped, failed = (drop | {"began": it, "ended": it} for it in (1, 2, 3))
+        failed |= {"status": 2, "err": "there is no table"}
+        yield (
+            "known",
+            [(self.events, "first try", [tried]), (self.events, "operate", [dropped, failed])],
+        )
         yield "heals", [(self.events["heal"][0]["out"][0]["places"][0], "replicas", ["n0", "n1"])]
         yield (
             "nothing left",

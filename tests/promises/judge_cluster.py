@@ -100,8 +100,16 @@ def found_nothing_to_drop(done):
 
 
 def was_dropped_by_a_first_try(done, events):
-    tries = (each for each in events["first try"] if each["args"] == done["args"])
-    return found_nothing_to_drop(done) and any(not found_nothing_to_drop(each) for each in tries)
+    """A table may be dropped, created and dropped again, so only this command's own tries count."""
+    if not found_nothing_to_drop(done):
+        return False
+
+    def earlier(role):
+        same = (it for it in events[role] if it["args"] == done["args"])
+        return [it for it in same if it["began"] < done["began"]]
+
+    since = max((it["began"] for it in earlier(done["role"])), default=0)
+    return any(it["began"] > since and not found_nothing_to_drop(it) for it in earlier("first try"))
 
 
 def commands(events, check, timeline):
