@@ -36,8 +36,8 @@ def appended(statement):
     return lines or "it raises TypeError"
 
 
-def booked(statement):
-    total = after(statement, 12345678901234.56, "select total from orders")
+def booked(statement, value=12345678901234.56):
+    total = after(statement, value, "select total from orders")
     require(total in (None, "12345678901234.56"), f"12345678901234.56 is stored as {total}")
     return total or "it raises TypeError"
 
@@ -48,6 +48,8 @@ CASES = {
     "list-control": partial(appended, "update orders set lines = lines || $1"),
     "float-with-a-guard": partial(booked, "update orders set total = $1::numeric where $1 > 0"),
     "float-in-values": partial(booked, "update orders set total = v.total from (values ($1)) as v (total)"),
+    "float-with-a-default": partial(booked, "update orders set total = coalesce($1, 0)"),
+    "float-in-a-list": partial(booked, "update orders set total = it from unnest($1) as it", [12345678901234.56]),
     "float-control": partial(booked, "update orders set total = $1"),
 }
 
