@@ -117,17 +117,39 @@ class Falsehoods:
         yield "loss", [(outcome, "failures", [{"error": {"type": "PlaceLost"}}])]
         yield "commands", [(reading, "status", 1)]
 
-    def about_losses(self):
-        def losing(*places):
-            lost = [{"event": "place", "place": it, "stage": "losing", "t": 0} for it in places]
-            return [(self.events, "place", lost)]
+    def losing(self, *places):
+        lost = [{"event": "place", "place": it, "stage": "losing", "t": 0} for it in places]
+        return [(self.events, "place", lost)]
 
+    def about_endings(self):
+        def is_cancelled(plan, outcome):
+            is_known = all(stop[0] != "newest" for stop in plan["routes"][0])
+            return is_known and outcome.get("error", {}).get("type") == "Cancelled"
+
+        outcome = self.find("solo", is_cancelled)[1]
+        yield "report", [(outcome, "place", "depot-99")]
+        yield "meaning", [(outcome, "failures", [{"error": {"type": "KeyError"}}])]
+        race = first((wave["batch"] for wave in self.events["wave"] if wave["rivals"]), "race")
+        reading = first((it for it in self.events["results"] if it["batch"] == race), "race")
+        lost = {"status": "failed", "error": {"type": "PlaceLost"}, "state": {"frames": [{}]}}
+        yield "meaning", [(reading["out"][0], *change) for change in lost.items()]
+        raced = {it["id"] for wave in self.events["wave"] for it in wave["rivals"]}
+        outcome = self.find("solo", lambda _, it: it["id"] not in raced)[1]
+        homes = {it["id"]: it["place"] for wave in self.events["wave"] for it in wave["launches"]}
+        changes = [(outcome, *change) for change in lost.items()]
+        yield "loss", changes + self.losing(homes[outcome["id"]])
+        yield (
+            "nothing left",
+            [(self.events["last status"][0]["out"][0]["places"][0], "agents", None)],
+        )
+
+    def about_losses(self):
         def failing(role, err):
             waves = (it for it in self.events[role] if it["batch"][0] == "w")
             done = first((it for it in waves if it["status"] == 0 and it["args"][0] == role), role)
             return [(done, "status", 1), (done, "err", err)]
 
-        one, two = losing("depot-98"), losing("depot-98", "depot-99")
+        one, two = self.losing("depot-98"), self.losing("depot-98", "depot-99")
         yield "commands", failing("launch", "a place is lost") + one
         yield "commands", failing("results", "a place is lost") + one
         yield "commands", failing("launch", "something else") + two
@@ -334,6 +356,7 @@ def all_falsehoods(events):
     falsehoods = Falsehoods(events)
     general = itertools.chain(
         falsehoods.about_launches(),
+        falsehoods.about_endings(),
         falsehoods.about_losses(),
         falsehoods.about_agents(),
         falsehoods.about_clients(),

@@ -301,10 +301,11 @@ def leftovers(events, check, timeline):
     capacities = {done["place"]: done["capacity"] for done in events["capacity"]}
     for done in events["last status"]:
         for place in done["out"][0]["places"]:
+            nothing = (0, None) if timeline.may_be_gone(place["name"], done["ended"]) else (0,)
             left = {
                 field: place[field]
-                for field in ("agents", "in_doubt", "mailboxes", "servers")
-                if place[field]
+                for field in ("agents", "in_doubt", "mailboxes", "servers", "launches_running")
+                if place[field] not in nothing
             }
             check("nothing left", not left, f"{place['name']} still has {left}")
             if place["name"] in capacities:

@@ -94,7 +94,7 @@ class Launches:
         for done in self.events["reopen"]:
             self.check(
                 "closed",
-                not (done["is_forgotten"] and done["out"]),
+                not (done["is_forgotten"] and (done["out"] or done["status"] == 0)),
                 f"the forgotten {done['batch']} took {done['out']}",
             )
 
@@ -256,7 +256,9 @@ class Launches:
             outcome = outcomes.get(name)
             if outcome is None or (len(launches) > 1 and outcome["status"] != "done"):
                 self.tickets.unreported.update(launch["args"][0] for launch in launches)
-                is_excused = outcome is None or kind_of(outcome) in ("PlaceLost", "Refused")
+                is_excused = outcome is None or any(
+                    self.may_fail(launch, kind_of(outcome), read_at[name]) for launch in launches
+                )
                 self.check(
                     "meaning", is_excused, lambda: f"{name} failed: {json.dumps(outcome['error'])}"
                 )
@@ -285,6 +287,15 @@ class Launches:
                         f"{winners[0]['args'][0]} ran, and a launcher was told otherwise",
                     )
                 Run(self, batch, winners[0], outcome, (wave["t"], read_at[name])).judge()
+
+    def may_fail(self, launch, kind, time):
+        """For a launch that may have won a race, of which no more is known."""
+        if kind == "Refused":
+            return self.timeline.may_be_gone(launch["place"], time)
+        stops = {stop[0] for route in launch["args"][1]["routes"] for stop in route}
+        losses = self.timeline.losses_during(0, time)
+        used = stops | self.timeline.homes({launch["place"]})
+        return kind == "PlaceLost" and bool(losses & used or (losses and "newest" in stops))
 
     def flood(self, flood):
         batch, runners, sums = flood["batch"], flood["runners"], collections.Counter()
@@ -352,6 +363,9 @@ class Run:
                 f"{name} was refused by an open place",
             )
         elif "Cancelled" in kinds and cancels:
+            planned = {"Cancelled", expected, "ValueError" if self.plan.get("failing") else None}
+            text = f"the cancelled {name} ended as {sorted(kinds)}"
+            self.check("meaning", kinds <= planned, text)
             self.cancelled(cancels[0])
         elif not self.check(
             "meaning",
@@ -363,6 +377,7 @@ class Run:
             self.done(outcome["result"])
         else:
             self.failed(name, outcome)
+            self.ended_in_place()
 
     def lost(self):
         stops = {stop[0] for route in self.routes.values() for stop in route}
@@ -371,7 +386,7 @@ class Run:
         has_cause = (
             losses & used
             or (losses and "newest" in stops)
-            or self.launch["place"] in self.timeline.lost
+            or self.timeline.when(self.launch["place"], "losing") < self.span[1]
         )
         if (
             self.plan["kind"] == "solo"
@@ -386,13 +401,13 @@ class Run:
         self.check(
             "loss", has_cause, f"{self.name} was reported lost, but used none of {sorted(losses)}"
         )
-        if (
-            kind_of(self.outcome) == "PlaceLost" and len(losses) < 2
-        ):  # Two losses can take both copies of the arguments.
+        # Two losses can take both copies of the arguments, if one is that of its home.
+        is_hidden = len(losses) > 1 and self.timeline.homes({self.launch["place"]}) & losses
+        if kind_of(self.outcome) == "PlaceLost" and not is_hidden:
             self.check(
                 "loss",
-                (self.outcome["state"] or {}).get("frames"),
-                f"the PlaceLost report of {self.name} has no state",
+                self.name in json.dumps((self.outcome["state"] or {}).get("frames")),
+                f"the PlaceLost report of {self.name} lacks its arguments",
             )
         self.totals["launches lost with a place"] += 1
         self.tickets.unreported.add(self.name)
@@ -402,6 +417,8 @@ class Run:
         self.totals["launches cancelled"] += 1
         for who, route in self.routes.items():
             self.trail(who, route, self.printed[who], is_whole=False)
+        if self.plan["kind"] == "solo":
+            self.ended_in_place()
         progress = variable(self.outcome, "progress")
         if progress is not None and self.plan["kind"] == "solo":
             count = len(self.printed[self.name])
@@ -410,6 +427,16 @@ class Run:
                 progress == str(count),
                 f"{self.name} made {count} entries, and its report says {progress}",
             )
+
+    def ended_in_place(self):
+        """It is reported where its last step was. A cancel may also take effect before `go` returns."""
+        trail, place = self.printed[self.name], self.outcome.get("place")
+        position = self.launch["place"]
+        for entry in trail:
+            position = entry[3] if entry[1] == "refused" else entry[0]
+        ahead = [stop for stop, _, _ in oracle.entries_of(self.routes[self.name])][len(trail) :][:1]
+        is_right = place in (None, position, *ahead) or ahead == ["newest"]
+        self.check("report", is_right, f"{self.name} was last at {position}, and ended at {place}")
 
     def failed(self, who, report):
         trail = self.printed[who]
@@ -504,6 +531,8 @@ class Run:
             "meaning", is_right, f"{who} made {len(trail)} entries, and its source {len(steps)}"
         )
         word, position, weight, clock, slept, chain = "", None, None, self.span[0] - SLACK_S, 0, []
+        if who == self.name:
+            position = self.launch["place"]
         for number, ((stop, nap, series), (place, kind, ticket, fourth, left, at)) in enumerate(
             zip(steps, trail)
         ):
@@ -550,8 +579,8 @@ class Run:
                 )
                 self.check(
                     "refusal",
-                    position in (None, fourth),
-                    f"{who} was at {position}, and after a refusal at {fourth}",
+                    position in (None, fourth) and (fourth != place or ticket != "full"),
+                    f"{who} was at {position}, and after a refusal by {place} at {fourth}",
                 )
                 position = fourth
                 continue
@@ -560,6 +589,7 @@ class Run:
                     min(self.timeline.when(place, "closed"), self.timeline.when(place, "lost"))
                     < began - SLACK_S
                 )
+                is_shut |= self.timeline.when(place, "adding") > ended + SLACK_S
                 is_shut |= self.timeline.has_no_room(place, began - SLACK_S, ended + SLACK_S)
                 self.check(
                     "gone", not is_shut, f"{place} was closed or full, and took {who} at {ended}"
@@ -592,7 +622,7 @@ class Run:
         has_cause = (
             self.timeline.may_be_full(place, *span)
             if reason == "full"
-            else self.timeline.may_be_gone(place, span[1])
+            else reason == "retired" and self.timeline.may_be_gone(place, span[1])
         )
         self.check(
             "refusal", has_cause, f"{who} was refused by {place} as {reason} at {span[1]:.2f}"

@@ -54,7 +54,7 @@ def audit(nodes, places, waves, clerks, episodes):
         if not any(
             place[field]
             for place in status["places"]
-            for field in ("agents", "mailboxes", "servers")
+            for field in ("agents", "mailboxes", "servers", "launches_running")
         ):
             break
         time.sleep(0.5)
