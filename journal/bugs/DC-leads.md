@@ -28,11 +28,3 @@ Independent testers (models) left these. Only one section is confirmed on real p
 - A worker that times out while it is being woken can stay confined to some cores.
 - `Spans::reruns_end` is shared by all owners, and does not shrink when a batch is killed.
 - One slow clock of two may make skipped ticks due again.
-
-## Tests that have had no second reader
-
-- The float test in `sessions.rs` lost its six statements on routes that are open again, and two controls of DA4 became expected failures.
-- The judge of a repeated deletion, and `a_missed_tick_counts_as_a_failure_…`.
-- `parallel::steps_in_lanes_do_not_pass_an_older_one_…`, which is scaled with the limit on series.
-- `nodes_whose_packets_wait_behind_a_backlog_…`, which gained seeds because none of its first reached the path.
-- The planted bugs `keep-an-old-range` and `keep-what-left-during-a-flush`, which were rewritten to fit.

@@ -1,0 +1,28 @@
+# 1260. A second reading of the tests that changed with the fixes of DA1 to DC2
+
+An independent reader (a model), which wrote none of these changes, read the tests that [the testers' leads](../bugs/DC-leads.md) listed as unread, a new case, and two commits that moved tests and promises.
+It built nothing, so it ran no Rust test and no planted bug. Its own mends have had no second reader.
+
+## Weaker or unsteady, and mended
+
+| test | was the old test wrong? | what was lost | the mend |
+|---|---|---|---|
+| `sessions.rs`: the test of floats lost six statements | No. They went with a fix that was undone. | Four go through `values` or a short float, which cases cover. Nothing covered `coalesce($1, 0)` or `unnest`, which the known issue names. | Two cases in `shared_parameters`, which are expected to fail. Both fail on release 0.4 too. |
+| The judge of a repeated deletion | Yes, as [1190](1190-a-second-reading-of-changed-tests.md) says, and the change made it stricter. | It still took any first try with the same arguments. `loads/drops.py` drops one table twice, so a try of the first drop excused a table that had vanished before the second. | Only a command's own tries count. `doctor.py` has the falsehood. |
+| `filled_disks.py` | Yes. The nodes gave room back. | Its assertions are the same. Its last look at the scene now waits up to 30 s, which can fail a sound node but pass no wrong one. But its control failed in 2 runs of 4, because the filler's one large write met the nodes' own. | It fills a megabyte at a time. The control then still named one node in 2 runs of 27, at a load of over 200. Waiting for each node to have the rows did not cure that. The case also took a node that `status` called down for a healthy one, so it now reads a `status` that every node has answered. That this was the cause is not shown. |
+| "Keep one list of promises" | No. | No number was lost. Eight clauses were: the later of two lines of JSON wins (P49), an unbinding ends a call (P181), a pass ends with its token (P112), a failed relay is avoided (P124), leaders return (P125), a replacement is no bad disk (P127), what the probes say (P147), and a node with unread errors still stops (P161). | They are back. |
+
+That commit also narrowed three rows, each to what the manual already said: damaged data may be deleted when the disk is short (P115), a node has under 90 series and not 80 (P104),
+and a change to a schedule needs `once` (P98, where the page on the API contradicted itself).
+
+## As strict
+
+| test | was the old test wrong? | verdict |
+|---|---|---|
+| Two controls of DA4 became expected failures | No. | Both fail on release 0.4, so that is no regression, and two new controls took their places. [1220](1220-a-float-is-a-float8.md) has since added a cast to one of those, whose earlier form fails on 0.4 too. |
+| `a_missed_tick_counts_as_a_failure_…` | Yes. It let a tick that had not begun run without a token, which is DA6. | The same assertions. A new test has the tick that has not begun. |
+| `parallel::steps_in_lanes_do_not_pass_an_older_one_…` | No. | The limit on series and all three numbers grew fourfold. The plain step still comes after the first 256, and three turns still end before the last visitor. |
+| `nodes_whose_packets_wait_behind_a_backlog_…` | It is new. | Seeds that are added can only add violations, and it fails unless both paths are reached. The history has only its last form, so it cannot show that no seed was dropped. |
+| The planted bug `keep-what-left-during-a-flush` | No. | It skips the same insertion. |
+| The planted bug `keep-an-old-range` | No. | A cached range still misses every flush of its rows. Whether the profile `flushes` still catches it was not tried. |
+| "Share the scenes that several cases had copied" | No. | The four cases that left `lost_ticks.py` are in `schedules.py`, where their six functions and their program are the same. The other scenes moved unchanged. |
