@@ -26,3 +26,9 @@ and a change to a schedule needs `once` (P98, where the page on the API contradi
 | The planted bug `keep-what-left-during-a-flush` | No. | It skips the same insertion. |
 | The planted bug `keep-an-old-range` | No. | A cached range still misses every flush of its rows. Whether the profile `flushes` still catches it was not tried. |
 | "Share the scenes that several cases had copied" | No. | The four cases that left `lost_ticks.py` are in `schedules.py`, where their six functions and their program are the same. The other scenes moved unchanged. |
+
+## A later change
+
+| test | was the old test wrong? | verdict |
+|---|---|---|
+| `wakeups`: the gate's row holds a time ([ED9](../bugs/ED9-a-gate-raced-with-its-own-storm.md)) | Yes, in its scene. Its own write raced with the load that it set off. | As strict. The counts, sizes and limits are the same, only the small children sleep longer, and the large agents wake closer together. A write amid the wakeups was met only by chance, and is now not met. `wakeups:timers` ignores the time and wakes every 30 s, so its write can still fall among the wakeups. It was read, not run. |
