@@ -9,7 +9,7 @@ It built nothing, so it ran no Rust test and no planted bug. Its own mends have 
 |---|---|---|---|
 | `sessions.rs`: the test of floats lost six statements | No. They went with a fix that was undone. | Four go through `values` or a short float, which cases cover. Nothing covered `coalesce($1, 0)` or `unnest`, which the known issue names. | Two cases in `shared_parameters`, which are expected to fail. Both fail on release 0.4 too. |
 | The judge of a repeated deletion | Yes, as [1190](1190-a-second-reading-of-changed-tests.md) says, and the change made it stricter. | It still took any first try with the same arguments. `loads/drops.py` drops one table twice, so a try of the first drop excused a table that had vanished before the second. | Only a command's own tries count. `doctor.py` has the falsehood. |
-| `filled_disks.py` | Yes. The nodes gave room back. | Its assertions are the same. Its last look at the scene now waits up to 30 s, which can fail a sound node but pass no wrong one. But its control failed in 2 runs of 4, because the filler's one large write met the nodes' own. | It fills a megabyte at a time. The control then still named one node in 2 runs of 27, at a load of over 200. Waiting for each node to have the rows did not cure that. The case also took a node that `status` called down for a healthy one, so it now reads a `status` that every node has answered. That this was the cause is not shown. |
+| `filled_disks.py` | Yes. The nodes gave room back. | Its assertions are the same. Its last look at the scene now waits up to 30 s, which can fail a sound node but pass no wrong one. But its control failed in 2 runs of 4, because the filler's one large write met the nodes' own. | It fills a megabyte at a time. The control then still named one node in 2 runs of 27, at a load of over 200. Waiting for each node to have the rows did not cure that. The case also took a node that `status` called down for a healthy one, so it now reads a `status` that every node has answered. It then held in 12 runs of 12, which does not show that this was the cause. |
 | "Keep one list of promises" | No. | No number was lost. Eight clauses were: the later of two lines of JSON wins (P49), an unbinding ends a call (P181), a pass ends with its token (P112), a failed relay is avoided (P124), leaders return (P125), a replacement is no bad disk (P127), what the probes say (P147), and a node with unread errors still stops (P161). | They are back. |
 
 That commit also narrowed three rows, each to what the manual already said: damaged data may be deleted when the disk is short (P115), a node has under 90 series and not 80 (P104),
