@@ -23,6 +23,7 @@ mod relays;
 mod search;
 #[cfg(test)]
 mod tests;
+mod thrift;
 
 use std::collections::BTreeSet;
 use std::mem::take;
@@ -35,6 +36,7 @@ use waypoint_place::{Body, Moment};
 use self::grid::Grid;
 use self::relays::{Relays, Volume};
 use self::search::{Searches, Watch};
+use self::thrift::Ration;
 use super::outbox::Outbox;
 use super::table::NodeTable;
 use crate::disk::GroupId;
@@ -56,6 +58,7 @@ pub struct Overlay {
     pub relays: Relays,
     destinations: NodeTable<Destination>,
     searches: Searches,
+    ration: Ration,
     /// This node's own items, each with its lane and size. Their paths are chosen when the round ends.
     unrouted: Vec<(NodeId, Lane, Item, usize)>,
     /// The nodes for which a path has failed and another is ready, so that senders should retry now.
@@ -130,6 +133,7 @@ impl Overlay {
             relays,
             destinations,
             searches,
+            ration: Ration::default(),
             unrouted,
             rerouted,
         }

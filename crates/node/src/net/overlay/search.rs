@@ -7,7 +7,8 @@
 //! 1. Ping the usual path in each lane that is in use, and the detour if there is one.
 //! 2. Ping through the other relay. If that answers first, use it instead.
 //! 3. Ping the usual path again, and through neighbours of either end. The first path to answer becomes the detour. This finds
-//!    any leader that has a quorum, because such a leader can talk to one of its neighbours.
+//!    any leader that has a quorum, because such a leader can talk to one of its neighbours. A large cluster
+//!    tries fewer paths, in two steps (`thrift.rs`).
 //!
 //! A link may lose only large packets, as one with a wrong MTU does. So a detour that answers is pinged
 //! again with *padding*, and the first that carries the padding both ways is preferred. The usual path must
@@ -94,6 +95,7 @@ pub struct Search {
 enum Step {
     TryOtherRelay,
     TryDetours,
+    TryNewLinks,
     Conclude,
     /// Until the pause is over, a late pong still counts.
     End,
@@ -277,7 +279,19 @@ impl Overlay {
             Step::TryDetours => {
                 // A node that has come back since the first pings would otherwise get a detour.
                 self.ping_silent_lanes(&search, outbox);
-                for path in self.detours_to(usual_path.to, living()) {
+                let (paths, next_step, timeout) = if self.is_thrifty_towards(usual_path.to) {
+                    let paths = self.detours_on_open_links(usual_path.to, living());
+                    (paths, Step::TryNewLinks, 2 * self.late_after())
+                } else {
+                    (self.detours_to(usual_path.to, living()), Step::Conclude, DETOUR_TIMEOUT)
+                };
+                for path in paths {
+                    self.ping(path, began_at, None, false, outbox);
+                }
+                (next_step, now + self.stretched(timeout))
+            }
+            Step::TryNewLinks => {
+                for path in self.detours_on_new_links(now, usual_path.to, living()) {
                     self.ping(path, began_at, None, false, outbox);
                 }
                 (Step::Conclude, now + self.stretched(DETOUR_TIMEOUT))
@@ -295,7 +309,7 @@ impl Overlay {
         self.schedule(Search { next_step, ..search }, due);
     }
 
-    fn relayed_paths(&self, to: NodeId) -> impl Iterator<Item = Path> + use<> {
+    pub(super) fn relayed_paths(&self, to: NodeId) -> impl Iterator<Item = Path> + use<> {
         let relays = self.relays.grid.relays(self.me, to).filter(|_| self.is_relayed(to));
         let direct = Path::direct(self.me, to);
         relays.into_iter().flatten().map(move |relay| direct.via([Some(relay), None]))
@@ -320,7 +334,7 @@ impl Overlay {
         paths.map(|path| Path { is_detour: true, ..path }).collect()
     }
 
-    fn draw_neighbours(&mut self, mut nodes: Vec<NodeId>, to: NodeId) -> Vec<NodeId> {
+    pub(super) fn draw_neighbours(&mut self, mut nodes: Vec<NodeId>, to: NodeId) -> Vec<NodeId> {
         self.searches.draws = self.searches.draws.wrapping_add(1);
         let draw = |node: &NodeId| [self.me.0, self.searches.draws, node.0].map(u32::to_le_bytes);
         nodes.retain(|node| ![self.me, to].contains(node) && self.relays.grid.has(*node));

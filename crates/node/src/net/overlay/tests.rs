@@ -30,6 +30,10 @@ fn via(relay: NodeId) -> Path {
 
 impl Square {
     fn new() -> Square {
+        Square::of(9)
+    }
+
+    fn of(count: u32) -> Square {
         let entry = |id| NodeEntry {
             name: format!("n{id}"),
             host: format!("host-{id}"),
@@ -39,14 +43,14 @@ impl Square {
             region: None,
             zone: None,
         };
-        let map = Arc::new(ClusterMap::new((0..9).map(entry).collect(), 9, 1));
+        let map = Arc::new(ClusterMap::new((0..count).map(entry).collect(), count, 1));
         let settings =
             Settings { unrelayed_nodes_max: 0, relays_to_neighbours: true, ..Settings::default() };
         let node = |id| {
             let (mut overlay, mut outbox) =
                 (Overlay::new(id, settings.clone(), map.clone()), Outbox::default());
             overlay.adopt(&map, &BTreeSet::new());
-            outbox.grow_to(9);
+            outbox.grow_to(count as usize);
             (overlay, outbox)
         };
         let (now, cuts, sent, delivered) = Default::default();
@@ -388,4 +392,55 @@ fn a_bulk_lane_whose_bytes_still_arrive_gets_no_detour() {
         square.run(1000);
         assert_eq!(square.ask().is_detour, !is_arriving);
     }
+}
+
+/// Whether the two are neighbours, or share a row or a column.
+fn is_in_use_anyway(square: &Square, (a, b): (NodeId, NodeId)) -> bool {
+    let overlay = &square.nodes[0].0;
+    overlay.map.neighbours_of(a).contains(&b) || overlay.relays.grid.relays(a, b).is_none()
+}
+
+fn cut_off_from_strangers(square: &mut Square, node: NodeId) {
+    let map = square.overlay(node).map.clone();
+    let strangers = map.node_ids().filter(|it| !map.neighbours_of(node).contains(it));
+    square.cuts.extend(strangers.flat_map(|it| [(node, it), (it, node)]));
+}
+
+/// To n0, that looks just like an overloaded cluster.
+#[test]
+fn searches_for_a_whole_large_cluster_open_few_connections() {
+    let square = &mut Square::of(100);
+    square.cuts.extend((0..100).map(|it| (NodeId(it), N0)));
+    (1..100).for_each(|it| square.overlay(N0).suspect(NodeId(it)));
+    square.run(2000);
+    let links = square.sent.iter().flat_map(|it| it.path.nodes().zip(it.path.nodes().skip(1)));
+    let mut links = BTreeSet::from_iter(links);
+    links.retain(|link| !is_in_use_anyway(square, *link));
+    assert!(links.len() <= 32, "{} connections were opened", links.len());
+}
+
+#[test]
+fn a_large_cluster_finds_detours_to_all_its_nodes_at_once_from_and_to_one_that_is_half_cut_off() {
+    let square = &mut Square::of(64);
+    let (bad, others) = (NodeId(20), (32..64).map(NodeId));
+    cut_off_from_strangers(square, bad);
+    let pairs = Vec::from_iter(others.flat_map(|it| [(bad, it), (it, bad)]));
+    pairs.iter().for_each(|(from, to)| square.overlay(*from).suspect(*to));
+    square.run(Settings::default().dead_after.as_millis() as u64 + 50);
+    for (from, to) in pairs {
+        square.delivered.clear();
+        square.send(from, to, Lane::Normal, QUESTION);
+        square.run(1);
+        assert!(square.delivered.iter().any(|it| it.item == QUESTION), "{from} to {to}");
+    }
+}
+
+#[test]
+fn a_large_cluster_finds_a_detour_between_two_nodes_that_are_half_cut_off() {
+    let square = &mut Square::of(64);
+    let (from, to) = (NodeId(20), NodeId(43));
+    [from, to].into_iter().for_each(|node| cut_off_from_strangers(square, node));
+    square.overlay(from).suspect(to);
+    square.run(1000);
+    assert!(square.send(from, to, Lane::Bulk, QUESTION).is_some_and(|path| path.is_detour));
 }
