@@ -59,6 +59,9 @@ impl Leader {
         context: Context<'_>,
         message: Message,
     ) {
+        if matches!(message.body, Body::Offer { .. }) {
+            self.invitations.note_arrival(message.from, message.sequence);
+        }
         if let Some(Known::Decided(verdict)) = known(committed, &message) {
             let advice = Advice { is_impaired: context.is_impaired, ..Advice::default() };
             let message = answer(&message, Body::Verdict { verdict, advice });
@@ -76,8 +79,9 @@ impl Leader {
         match message.body {
             Body::Probe { floor, kind, attempt, .. } => match self.judge(context, &message, kind) {
                 Verdict::Accepted => {
-                    let message = answer(&message, Body::Want { attempt });
-                    self.outputs.push_back(Output::Send { message, is_retry: false });
+                    let want = answer(&message, Body::Want { attempt });
+                    let time = (context.now, context.slowdown);
+                    self.invitations.invite(time, want, message.cargo_bytes(), &mut self.outputs);
                 }
                 refusal => self.record_verdict(&message, floor, kind, refusal),
             },

@@ -23,6 +23,7 @@ mod fair;
 mod hinting;
 mod hold;
 mod inspect;
+mod invitations;
 mod launch;
 mod launchers;
 mod load;
@@ -114,6 +115,7 @@ pub struct Leader {
     queued_offers: BTreeSet<(PlaceId, PlaceId, Sequence)>,
     /// How many of those are launches.
     queued_launches: usize,
+    invitations: invitations::Invitations,
     /// How many scans worker threads are running.
     long_scans: usize,
     /// The offers that wait for such a scan, or for their agent's step.
@@ -219,6 +221,7 @@ impl Leader {
             input_bytes: 0,
             queued_offers: BTreeSet::new(),
             queued_launches: 0,
+            invitations: Default::default(),
             long_scans: 0,
             snapshots: scan::Snapshots::new(seed),
             saving: saving::TableSaving::new(seed),
@@ -475,6 +478,7 @@ impl Leader {
         if let Some(change) = self.clock.poll_anchor(self.draft.state(), context) {
             self.draft.change(change);
         }
+        self.invitations.advance((context.now, context.slowdown), &mut self.outputs);
         self.transmitter.retry(committed, context, self.clock.steady(), &mut self.outputs);
         if is_reviewed {
             self.calm_down(committed, context.now);
@@ -643,6 +647,7 @@ impl Leader {
             early.filter(|_| self.can_work() && self.may_run_agents()),
             self.cutter.next_deadline(),
             self.transmitter.next_deadline(now),
+            self.invitations.next_deadline(now),
             self.deadline_of_line(),
             self.next_duty(now),
         ];

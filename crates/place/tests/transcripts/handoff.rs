@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use waypoint_machine::RefusalReason;
-use waypoint_place::{Body, Command, Limits, Message, PlaceId, Verdict};
+use waypoint_place::{Body, CargoKind, Command, Limits, Message, PlaceId, Sequence, Verdict};
 
 use crate::world::{A, B, World, result};
 
@@ -240,4 +240,57 @@ fn a_retry_that_was_put_off_for_lack_of_cpu_is_brought_forward_when_that_ends() 
     world.take_turn(A);
     world.pass(2.0);
     assert_eq!(world.row(B, "visits"), Some(json!(1)));
+}
+
+const LARGE: &str = "
+def main():
+    cargo = 'x' * 4_000_000
+    return [bool(go('b')), len(cargo)]
+";
+
+/// Places that are not in this world, and so never send their cargoes, ask b whether they may.
+fn probe_from_strangers(world: &mut World, like: &Message, count: u32, cargo_bytes: u64) {
+    for from in (100..100 + count).map(PlaceId) {
+        let (floor, kind, attempt, source_excess) = (Sequence(0), CargoKind::Hop, 1, None);
+        let body = Body::Probe { floor, kind, cargo_bytes, attempt, source_excess };
+        world.hand(B, &Message { from, body, ..like.clone() });
+    }
+}
+
+fn take_invited(world: &mut World) -> Vec<PlaceId> {
+    let wants = world.wire.drain(..).filter(|it| matches!(it.body, Body::Want { .. }));
+    wants.map(|it| it.to).collect()
+}
+
+#[test]
+fn hundreds_of_sources_are_asked_for_large_cargoes_a_few_at_a_time_and_for_small_ones_at_once() {
+    for (cargo_bytes, invited) in [(4 << 20, 16), (4 << 10, 600)] {
+        let mut world = launched(LARGE);
+        let probe = world.intercept(A, B);
+        probe_from_strangers(&mut world, &probe, 600, cargo_bytes);
+        assert_eq!(take_invited(&mut world).len(), invited);
+    }
+}
+
+#[test]
+fn a_cargo_that_arrives_gives_its_turn_to_the_next_source() {
+    let mut world = launched(LARGE);
+    let probe = world.intercept(A, B);
+    world.hand(B, &probe);
+    let offer = world.intercept(A, B);
+    probe_from_strangers(&mut world, &probe, 30, 3 << 20);
+    let earlier = take_invited(&mut world).len() as u32;
+    world.hand(B, &offer);
+    assert_eq!(take_invited(&mut world), [PlaceId(100 + earlier)]);
+}
+
+#[test]
+fn sources_that_never_send_their_large_cargoes_lose_their_turns() {
+    let mut world = launched(LARGE);
+    let probe = world.intercept(A, B);
+    probe_from_strangers(&mut world, &probe, 16, 4 << 20);
+    assert_eq!(take_invited(&mut world).len(), 16);
+    world.hand(B, &probe);
+    assert_eq!(take_invited(&mut world), []);
+    assert_eq!(result(&world.finish()), json!([true, 4_000_000]));
 }
