@@ -7,18 +7,26 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use crate::common::directory::Directory;
 use crate::handoff::message::Message;
 use crate::host::Output;
 use crate::ids::{Moment, PlaceId, Sequence};
 
 /// A smaller cargo needs no turn.
 const LARGE_BYTES_MIN: usize = 128 << 10;
+/// With more places than this, so many can send at once that no large cargo may go without a probe.
+const UNINVITED_PLACES_MAX: usize = 48;
 /// No further turn begins while this much may be arriving.
 const ARRIVING_BYTES_MAX: usize = 64 << 20;
 /// A source's cargoes arrive a packet at a time, which has at most this much beside the largest.
 const PACKET_BYTES: usize = 2 << 20;
 /// A source that is dead, or has a slow link, holds the others up for this long at most.
 const TURN_LASTS: Duration = Duration::from_secs(2);
+
+/// Whether a source must probe first, so that the cargo waits for a turn.
+pub fn needs_turn(directory: &Directory, cargo_bytes: usize) -> bool {
+    cargo_bytes >= LARGE_BYTES_MIN && directory.places().len() > UNINVITED_PLACES_MAX
+}
 
 #[derive(Default)]
 pub struct Invitations {

@@ -15,6 +15,7 @@ use waypoint_machine::RefusalReason;
 use super::Leader;
 use super::admission::{Destinations, PARTS_PER_AGENT, weight};
 use super::clock::SteadyClock;
+use super::invitations::needs_turn;
 use super::window::Windows;
 use crate::agent::resident::{Clocks, Wait};
 use crate::common::tenant::{BatchTag, OwnerCounts, Tenant};
@@ -181,7 +182,8 @@ impl Transmitter {
         let was_full = cargo.kind() == CargoKind::Hop && self.full.contains(&to);
         let without_probe_max =
             if was_full { WITHOUT_PROBE_TO_FULL_BYTES_MAX } else { WITHOUT_PROBE_BYTES_MAX };
-        let is_large = cargo.size_bytes() > without_probe_max;
+        let is_large = cargo.size_bytes() > without_probe_max
+            || needs_turn(context.directory, cargo.size_bytes());
         let weight = if cargo.kind() == CargoKind::Hop { weight(cargo.size_bytes()) } else { 0 };
         let owner = if let Cargo::Agent(it) = &cargo { it.terms.launch.owner() } else { "" };
         if !self.admit(owner, key, weight, since) {

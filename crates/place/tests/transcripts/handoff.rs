@@ -2,7 +2,10 @@
 
 use serde_json::json;
 use waypoint_machine::RefusalReason;
-use waypoint_place::{Body, CargoKind, Command, Limits, Message, PlaceId, Sequence, Verdict};
+use waypoint_place::{
+    Body, CargoKind, Command, Directory, Limits, Listing, Message, PlaceId, Sequence, Standing,
+    Verdict,
+};
 
 use crate::world::{A, B, World, result};
 
@@ -293,4 +296,27 @@ fn sources_that_never_send_their_large_cargoes_lose_their_turns() {
     world.hand(B, &probe);
     assert_eq!(take_invited(&mut world), []);
     assert_eq!(result(&world.finish()), json!([true, 4_000_000]));
+}
+
+#[test]
+fn among_many_places_a_cargo_of_200_kb_waits_to_be_asked_for() {
+    for (places, is_probed) in [(3, false), (600, true)] {
+        let mut world = launched(
+            "
+def main():
+    cargo = 'x' * 200_000
+    sleep(10)
+    return [bool(go('b')), len(cargo)]
+",
+        );
+        world.pass(1.0);
+        world.edit_directory(|directory| {
+            let listing = |id| {
+                let new = Listing { name: format!("depot-{id}"), standing: Standing::Open };
+                directory.listing(PlaceId(id)).cloned().unwrap_or(new)
+            };
+            *directory = Directory::new((0..places).map(listing).collect(), 1);
+        });
+        assert_eq!(matches!(world.intercept(A, B).body, Body::Probe { .. }), is_probed);
+    }
 }
