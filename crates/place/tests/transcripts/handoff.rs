@@ -309,7 +309,9 @@ def main():
     return [bool(go('b')), len(cargo)]
 ",
         );
-        world.pass(1.0);
+        world.pass(9.9);
+        // The first of the new places is written to, but is not in this world.
+        world.unreachable = Some(PlaceId(3));
         world.edit_directory(|directory| {
             let listing = |id| {
                 let new = Listing { name: format!("depot-{id}"), standing: Standing::Open };
