@@ -21,6 +21,7 @@ The depot's three nodes were killed in turn, 17 times in 90 s, and 263 of the 59
 The 599 agents then took 7.7 and 6.7 s, in two runs, and no node died.
 
 That first fix still lost a node to 6,000 agents of 250 KB, which went without a probe. So with over 48 places, every cargo of 128 KiB or more is now probed.
+They then took 9.2 and 7.0 s, and the 599 took 10.8 s on another set of machines. No node had over 400 MiB.
 
 **The test.** `hundreds_of_sources_are_asked_for_large_cargoes_a_few_at_a_time_and_for_small_ones_at_once` and the three after it, in `place/tests/transcripts/handoff.rs`.
 

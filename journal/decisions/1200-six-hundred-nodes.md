@@ -26,7 +26,7 @@ $ waypoint night --cluster DIR --rate 40000 --agents 686000 --release 50000 --ba
 Machines lost power for 5 s at 40, 80, 470 and 540 s, the second of them the busiest depot's. That dropped their unsynced writes and their bookmarks. From 270 to 360 s one zone was cut off and without power.
 At 130 s came 20,000 launches. Each sent three children to random depots, and then failed. Each child wrote a row, and another after a cleanup of 20 s. A checker of our own compared every report, and all 140,000 rows.
 
-Each row is one run, built with the profile `quick`. The processors were AMD EPYC, family 26. The links were tunnels, which use the machines' cores, so the figures are below what a real network would give.
+Each row is one run, built with the profile `quick`. The fixes were the first ones, without the probes for cargoes of 128 to 256 KiB. The processors were AMD EPYC, family 26. The links were tunnels, which use the machines' cores, so the figures are below what a real network would give.
 
 | | 22a3c9ae | with the fixes |
 |---|---|---|
