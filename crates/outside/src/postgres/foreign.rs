@@ -90,15 +90,20 @@ impl Questions {
             "fdwhandler::regproc::text",
             "(select proname from waypoint_proc where oid = fdwhandler)",
         );
+        let has_one_connection = match is_read_only {
+            true => "true".to_owned(),
+            false => format!(
+                "(select count(*) = 1 from {schema}.postgres_fdw_get_connections() where server_name = {literal})"
+            ),
+        };
         let about_writes = format!(
             "savepoint waypoint; {tables} select from waypoint_stat_activity limit 1; with {own} \
-            select ({is_read_only} or count(*) = 1) \
+            select {has_one_connection} \
                 and ((select bool_and(backend_xid is null) from own) or {is_really_read_only} or {is_counting} \
                     and not exists (select from waypoint_stat_xact_all_tables where n_tup_ins + n_tup_upd + n_tup_del > 0)) \
                 and not exists (select from waypoint_locks join waypoint_foreign_table on ftrelid = relation \
                     where (pid in (select pid from own) or not exists (table own)) \
-                        and not ({is_read_only} and {is_really_read_only} and {is_safe_there})) \
-            from {schema}.postgres_fdw_get_connections() where server_name = {literal}"
+                        and not ({is_read_only} and {is_really_read_only} and {is_safe_there}))"
         );
         let about_notifications = format!(
             "with recursive {own}, \
