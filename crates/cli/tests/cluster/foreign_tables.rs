@@ -185,6 +185,20 @@ fn a_write_is_refused_on_a_server_that_only_its_options_call_read_only() {
     assert_eq!(entries(&site), json!([1]));
 }
 
+#[test]
+fn a_server_on_which_no_read_can_have_an_effect_is_seldom_asked() {
+    let site = site();
+    sql(&site.postgres, READ_ONLY);
+    // Making a table takes a transaction id.
+    let program = "
+    def next_id(): return value('pg_snapshot_xmax(pg_current_snapshot())::text::int8')
+    first = next_id()
+    assert all([db.query('table ledger') for _ in range(100)])
+    return next_id() - first";
+    let ids = site.result(program);
+    assert!(ids.as_u64() < Some(100), "{ids}");
+}
+
 /// How a read of a foreign view of that value ends.
 fn read_view_of(site: &Site, value: &str) -> Value {
     let setup = format!(
@@ -200,7 +214,10 @@ fn a_notification_behind_a_foreign_view_is_refused() {
     let site = site();
     let setup = "create function \"Tell\"() returns int language plpgsql as 'begin notify a; return 1; end'; \
         create function relay() returns int language sql stable as 'select public.\"Tell\" ()'; \
-        create function quiet() returns text language sql as $$ select 'we notify them later' $$; \
+        create function quiet() returns text language sql as $$ select upper('Notify party; notify me;') -- then notify a, pg_notify()\n$$; \
+        create schema far; create function far.upper() returns void language sql as 'notify a'; \
+        create materialized view stored as select relay(); \
+        create rule tell as on insert to copies do also select pg_notify('a', 'b'); \
         create view inner_view as select pg_notify('a', 'b')::text";
     sql(&site.postgres, setup);
     for setting in ["select", READ_ONLY] {
@@ -208,7 +225,9 @@ fn a_notification_behind_a_foreign_view_is_refused() {
         for value in ["pg_notify('a', 'b')", "relay()", "(table inner_view)"] {
             assert_eq!(read_view_of(&site, value), "0A000", "{value}");
         }
-        assert_eq!(read_view_of(&site, "upper(quiet())"), Value::Null);
+        for value in ["quiet()", "(table stored)", "(table copies)"] {
+            assert_eq!(read_view_of(&site, value), Value::Null, "{value}");
+        }
     }
 }
 

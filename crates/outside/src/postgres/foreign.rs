@@ -7,6 +7,8 @@
 //! that calls a function. So that server is asked what the transaction has done there. If it cannot be
 //! asked, it must be read-only by its options.
 
+use std::time::{Duration, Instant};
+
 use tokio_postgres::error::SqlState;
 use waypoint_machine::Answer;
 use waypoint_place::outside::sql_error;
@@ -43,7 +45,7 @@ const SERVERS: &str = "select quote_ident(srvname), quote_literal(srvname), IS_S
     where fdwhandler::regproc::text ~ 'postgres_fdw_handler$' or not IS_SAFE_TO_READ";
 
 /// The other server's catalogs that the questions read, with their columns. Each is called `waypoint_NAME` here, for `pg_NAME` there.
-const CATALOGS: [(&str, &str); 9] = [
+const CATALOGS: [(&str, &str); 10] = [
     ("stat_activity", "pid int, query text, backend_xid text"),
     ("settings", "name text, setting text"),
     ("stat_xact_all_tables", "n_tup_ins int8, n_tup_upd int8, n_tup_del int8"),
@@ -51,17 +53,26 @@ const CATALOGS: [(&str, &str); 9] = [
     ("foreign_table", "ftrelid oid, ftserver oid"),
     ("foreign_server", "oid oid, srvfdw oid, srvoptions text[]"),
     ("foreign_data_wrapper", "oid oid, fdwhandler oid"),
-    ("rewrite", "ev_class oid, ev_action text"),
-    ("proc", "oid oid, proname text, prosrc text"),
+    ("class", "oid oid, relkind text"),
+    ("rewrite", "ev_class oid, ev_type text, ev_action text"),
+    ("proc", "oid oid, proname text, prorettype oid, prosrc text"),
 ];
 const PG_NOTIFY_OID: u32 = 3036;
+const TRIGGER_OID: u32 = 2279;
+/// A function's text without its comments and literals.
+const CODE: &str =
+    r"regexp_replace(prosrc, $$--[^\n]*|/\*([^*]|\*+[^*/])*\*+/|'[^']*'$$, ' ', 'g')";
+/// For so long a session does not ask a server again on which no read could have an effect. Asking writes to the catalogs.
+const TRUST_TIME: Duration = Duration::from_secs(10);
 
 /// The questions for one server. No function can be called there, so our session is known by its `FETCH`, whose size is random.
 struct Questions {
     /// It begins the savepoint `waypoint`, and returns whether the transaction has written nothing there.
     about_writes: String,
-    /// It follows the other, and returns whether no view that the transaction has read there leads to a notification.
+    /// It follows the first, and returns whether no view that the transaction has read there leads to a notification.
     about_notifications: String,
+    /// It follows both, and returns whether no read there at all could write or notify.
+    about_any_read: String,
 }
 
 impl Questions {
@@ -107,18 +118,24 @@ impl Questions {
         );
         let about_notifications = format!(
             "with recursive {own}, \
-            functions as materialized (select * from waypoint_proc where oid >= 16384), \
+            functions as materialized (select oid, lower(proname) as name, count(*) over (partition by lower(proname)) as namesakes, \
+                case when oid >= 16384 then {CODE} end as code from waypoint_proc), \
             called (oid) as ( \
-                select (regexp_matches(ev_action, 'funcid (\\d+)', 'g'))[1]::oid from waypoint_rewrite where ev_class = any(array( \
-                    select relation from waypoint_locks where pid in (select pid from own) and relation >= 16384)) \
+                select (regexp_matches(ev_action, 'funcid (\\d+)', 'g'))[1]::oid from waypoint_rewrite \
+                    where ev_type = '1' and ev_class = any(array(select oid from waypoint_class where relkind = 'v' and oid = any(array( \
+                        select relation from waypoint_locks where pid in (select pid from own) and relation >= 16384)))) \
                 union select callee.oid from called join functions as caller using (oid) \
-                    cross join regexp_matches(caller.prosrc, '(\\w+)\"?\\s*\\(', 'g') as word \
-                    join functions as callee on lower(callee.proname) = lower(word[1]) \
-                    where called.oid >= 16384) \
-            select not exists (select from called where oid = {PG_NOTIFY_OID} or oid >= 16384 and oid in (select oid from functions \
-                where prosrc ~* '\\mpg_notify\\s*\\(|\\mnotify\\s+(\\w+|\"[^\"]+\")\\s*([,;'']|$)'))"
+                    cross join regexp_matches(caller.code, '(\\w+)\"?\\s*\\(', 'g') as word \
+                    join functions as callee on callee.name = lower(word[1]) and callee.namesakes = 1) \
+            select not exists (select from called left join functions using (oid) where oid = {PG_NOTIFY_OID} \
+                or code ~* '(^|;|\\m(begin|then|else|loop)\\M)\\s*notify\\s+[\\w\"]')"
         );
-        Questions { about_writes, about_notifications }
+        let about_any_read = format!(
+            "select {is_really_read_only} and not exists (select from waypoint_foreign_table where not {is_safe_there}) \
+                and not exists (select from waypoint_rewrite where ev_type = '1' and ev_class >= 16384 and ev_action like '%funcid {PG_NOTIFY_OID} %') \
+                and not exists (select from waypoint_proc where oid >= 16384 and prorettype <> {TRIGGER_OID} and prosrc ilike '%notify%')"
+        );
+        Questions { about_writes, about_notifications, about_any_read }
     }
 }
 
@@ -144,14 +161,24 @@ impl Session {
                 return Ok(false);
             };
             let is_read_only = row.try_get(2)?;
+            let is_trusted = |since: &Instant| since.elapsed() < TRUST_TIME;
+            if is_read_only && self.inert_servers.lock().get(server).is_some_and(is_trusted) {
+                continue;
+            }
             let questions = Questions::new(server, row.try_get(1)?, is_read_only, schema);
-            let is_harmless = match self.verdict(&questions.about_writes).await? {
-                Some(true) => self.verdict(&questions.about_notifications).await? != Some(false),
-                Some(false) => false,
-                None => is_read_only,
+            let verdict = match self.verdict(&questions.about_writes).await? {
+                Some(true) => self.verdict(&questions.about_notifications).await?,
+                None if !is_read_only => Some(false),
+                other => other,
             };
-            if !is_harmless {
+            if verdict == Some(false) {
                 return Ok(false);
+            }
+            if is_read_only
+                && verdict.is_some()
+                && self.verdict(&questions.about_any_read).await? == Some(true)
+            {
+                self.inert_servers.lock().insert(server.to_owned(), Instant::now());
             }
             self.client.batch_execute("rollback to waypoint; release waypoint").await?;
         }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::{try_join, try_join3};
 use parking_lot::Mutex;
@@ -39,6 +39,8 @@ pub struct Session {
     pub(super) hidden: Hidden,
     pub(super) connection: Connection,
     pub(super) schema_version: Mutex<Option<String>>,
+    /// When each foreign server has last shown that no read can have an effect there.
+    pub(super) inert_servers: Mutex<HashMap<String, Instant>>,
     state: Mutex<State>,
     is_retired: Mutex<bool>,
     /// The driver's own statements, by their text.
@@ -85,6 +87,7 @@ impl Session {
             hidden: Hidden::default(),
             connection: Connection::serve(socket),
             schema_version: Mutex::default(),
+            inert_servers: Mutex::default(),
             state: Mutex::new(State::Used),
             is_retired: Mutex::new(false),
             prepared: Mutex::default(),
