@@ -5,7 +5,6 @@ An independent tester (a model) read these from the code. None has been shown on
 | lead | where |
 |---|---|
 | Two old copies of cleanly stopped nodes no longer halt a place if the third node was moved with its bookmark, although its longer log shows that they are old. Fixed: [CF9](CF9-a-moved-node-hid-two-old-copies.md). | `find_halt` in `node/src/halt.rs` |
-| After `--ask-again` on an `idempotent` binding, a deadline raises `InDoubt` although every attempt got a status in `retry_on`. | `doubt_if_asked_again` in `place/src/leader/outside/evidence.rs` |
 | No replica follows the load while a group is crowded and its only better node is down or short of disk. | `follow_load` in `map/src/arrange.rs` |
 | A node whose watermark is from an abandoned history stays behind. After a restart it then admits no owner while the metadata group is down. Fixed: [CF10](CF10-a-watermark-of-an-abandoned-history.md). | `review_map_after_start` in `node/src/node/map_trust.rs` |
 
@@ -13,6 +12,5 @@ These were seen, and may be intended:
 
 - `token rotate` in the first directory revokes the token of a copy of that directory, although the copy has rotated with `--keep-old`.
 - A second operator's interrupted `token rotate` leaves an operator's token that nobody has. Only the first directory's rotation revokes it.
-- `where n = $1` with `1 / 3` matched a `numeric` third in release 0.4, and does not now.
 
 These runs were cut short, so they show nothing: a recorded history under disk faults with and without nodes of 0.4, backups to S3 while nodes or the store die, and the placement of named hosts after a restore.

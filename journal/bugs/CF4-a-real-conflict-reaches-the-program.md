@@ -15,4 +15,4 @@ The reference says that a block runs again after a serialization failure, and th
 **Cost, and what is left.** A new connection for each conflict after that time. Real conflicts still reach a transaction that names such an object, or whose role may not read the catalogs.
 
 **A bound for all other ways.** A self-conflict through SQL that is kept in a table was still tried for ever, and no catalog can show every such way. So any conflicts now reach the program once they have gone on, with no break, for fifty timeouts and at least five minutes.
-That is 25 minutes by default, and it also ends a real conflict that lasts so long. `conflicts_of_any_cause_end_after_fifty_timeouts`, in `postgres/server.rs`, is the test.
+That is 25 minutes by default, and it also ends a real conflict that lasts so long. `conflicts_of_any_cause_end_after_fifty_timeouts`, in `postgres/server.rs`, is the test. On a real node with a `timeout` of 3 s, such a block got 40001 after 303 s.

@@ -23,7 +23,7 @@ Only transactions with a deadline are marked. The switch to format 16 marks all 
 ## What it cost
 
 One more commit for a request that finds no idle connection, or whose binding has a `rate`. One more for a timed transaction that writes, while it holds its locks.
-RATES
+With `benches/outside.py`, on a very busy machine and a debug build, `POST`s ran at 1,070, 2,940 and 2,360 a second before, and at 1,890 and 2,530 after. That shows no difference, but could hide a small one.
 
 ## What is left
 

@@ -138,6 +138,7 @@ impl Exchanges {
             AttemptResult::Unreachable(_)
             | AttemptResult::Unanswered(_)
             | AttemptResult::Aborted(_) => counts.failed += 1,
+            AttemptResult::Reachable if exchange.expects_connection() => {}
             _ => counts.succeeded += 1,
         }
         result

@@ -398,12 +398,12 @@ impl<'a> Transaction<'a> {
 
     /// Counts a conflict, and returns whether the transaction may have kept bringing them on itself for too long.
     async fn always_raises(&self, conflict: &DbError) -> bool {
-        if self.suspicions.has_conflicted_for_too_long {
-            return true;
-        }
         let Server { raised_conflicts, doubtful_conflicts, statement_timeout, .. } = self.server;
         let is_rollback = conflict.code().code().starts_with("40");
         let is_lasting = |streaks: &Flaws| streaks.is_lasting(self.key, None, *statement_timeout);
+        if is_rollback && self.suspicions.has_conflicted_for_too_long {
+            return true;
+        }
         if is_raised_anywhere(conflict) {
             return is_lasting(raised_conflicts);
         }
