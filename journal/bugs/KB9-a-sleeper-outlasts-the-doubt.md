@@ -11,3 +11,5 @@
 **What it cost.** After the restore of a backup that is a month old, deadlines raise `InDoubt` for a month. After `accept-loss`, the time for which the place was idle counts too.
 
 **What is left.** A launch that a client sends again after that time. The restored cluster has exactly the same state whether or not the original had that launch, so only doubting for ever would close this.
+
+A new key for such a late launch would make its `TimeoutError` true of that key, but would book the order twice where the old key books it once. And doubting for ever would break the promise that a call which was never sent times out. So no fix keeps both promises.

@@ -21,3 +21,12 @@ Where the program leaves a doubt, the agent is cancelled, as its own release wou
 - An undo whose function other code names too: to run it as a worker, to import it, or to give it to a context manager or an `ExitStack`. The same goes for any undo of a program that looks up functions by computed names.
 - A program that this release has built says exactly which agents are a cleanup's, but only from format 15 on.
 - An HTTP call or a statement of an unmarked cleanup, if its resource is down ([821](../decisions/821-cleanups-of-stored-agents.md)). The leader ends such a call without a machine, and its request is gone by the time that a step could tell.
+
+## A second look
+
+None of the three was fixed. In the first, the stored agent is the same whether a cleanup or other code started it, so sparing it would spare workers too.
+For the second, format 14 can only say that an agent has had its `Cancelled`, which older nodes would act on in other ways. Using the inference from names there was not built: it would have to run for every program of this release, in every cluster, and a gap in it would make a worker outlast `cancel`.
+For the third, the switch could make every waiting call uninterruptible. Then `cancel` would no longer end a worker that waits for a service which is down. A call that a node of this release has begun is not cut, as a transcript showed.
+Having `cancel` refuse such launches would refuse every launch that is older than the upgrade.
+
+The third now has a test that is expected to fail: `the_call_of_its_undo_outlasts_a_cancellation`, in `crates/cli/tests/cluster/rolling/from_its_cleanups.rs`.

@@ -2,6 +2,7 @@
 //! `WAYPOINT_0_4` name, and to the one that `WAYPOINT_TRIAL` names.
 
 mod from_format_13;
+mod from_its_cleanups;
 mod from_its_json;
 mod from_its_launches;
 mod from_its_library;
