@@ -11,7 +11,8 @@ Nothing bounded the searches, and the transport closes connections beyond 160. S
 We infer that the checks of paths for repeated hints ([CD1](CD1-a-cancellation-takes-no-way-round-a-cut-link.md)) fed it for as long as failed launches had children.
 
 **The fix.** Above 48 nodes, a search first tries only links that are open anyway: a neighbour of one end, and the relay between it and the other. Paths that need new links come next, for one destination every 2 s (`node/src/net/overlay/thrift.rs`).
-Both batches then ended within 30 s, with every row right, and the machines opened no more connections than usual.
+Both batches then ended within 30 s, with every row right, and the machines opened hardly more connections than usual.
+On other machines the failing batch took 71 s, and the night fell to 8,000 hops/s before it recovered by itself. That looked like [EC3](EC3-a-backlog-slows-the-busiest-depot.md), but we did not count connections there.
 
 **The test.** `searches_for_a_whole_large_cluster_open_few_connections` in `node/src/net/overlay/tests.rs`. Two tests beside it check that detours are still found.
 

@@ -37,6 +37,9 @@ Each row is one run, built with the profile `quick`. The fixes were the first on
 | a zone is lost, which for 22a3c9ae was 60 s of a shorter night | **3,000 to 11,000 hops/s, and four nodes killed** | 28,600 hops/s |
 | 599 agents of 4 MB go to one depot | **17 nodes killed in 90 s** | 7.7 s |
 
+**A last run, with all the fixes, was much slower.** It had the failing batch beside a night of 60 s, on other machines. The one that we looked at was of family 25, and the code had later fixes too, so we cannot say which is the cause.
+The batch took 71 s, and the night fell to 8,000 hops/s, with hops of up to 66 s. It recovered by itself, no node died, and the night's answers and the batch's reports were right. Our script ran out of time before it compared the batch's rows.
+
 **A wrong guess:** we first blamed the hints of cancellations, which go from every home to every node. The batch without failures stopped the cluster too.
 
 ## Where the time went
