@@ -180,7 +180,8 @@ def stopped_cluster_moves(nodes, leaves_watermarks=False):
 
 def without_its_maps_version(bookmark):
     """As release 0.3 wrote it. The version and its checksum are the last 16 bytes before the padding."""
-    return bookmark[:96].rstrip(b"\0")[:-16]
+    end = len(bookmark[:96].rstrip(b"\0"))
+    return bookmark[: end - 16] + bytes(16) + bookmark[end:]
 
 
 def stopped_cluster_moves_back(as_left=bytes):
