@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::agent::launch::KnownLaunch;
 use crate::ids::{Era, Name, PlaceId};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,4 +53,12 @@ pub struct LossRecoveryOrder {
     /// they are all that any place named in its reply to `Report`. After a single one there are none, or
     /// only those that the lost place doubted as a stand-in.
     pub batches: Option<Vec<Name>>,
+}
+
+impl LossRecoveryOrder {
+    /// Whether the launch has lost its record or its claim.
+    pub(crate) fn concerns(&self, launch: &KnownLaunch) -> bool {
+        let places = [launch.home, launch.key.registrar_among(&self.registrars)];
+        self.lost.iter().any(|(lost, _)| places.contains(lost))
+    }
 }

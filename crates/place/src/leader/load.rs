@@ -11,6 +11,9 @@
 //!
 //! An agent whose launch is killed only ends, and its state goes back to the disk. So it needs no room, and waits behind none that do.
 //! Agents that keep running may be polling for one on disk, so they take turns with those that wait there.
+//!
+//! An outcome or a page stays in no account, so nothing bounds how many follow each other. A follower that catches up knows
+//! only the sizes of records, and would take any number of those at once. So each comes with *ballast*, in proportion.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,8 +22,9 @@ use waypoint_machine::Answer;
 
 use super::Leader;
 use super::draft::Draft;
-use super::room::Lack;
+use super::room::{self, Lack};
 use crate::agent::resident::{Wait, Wakeup};
+use crate::common::version::VERSION_16;
 use crate::host::{Context, Headroom};
 use crate::ids::{LaunchKey, Moment, Name, ResidentId};
 use crate::record::Change;
@@ -30,6 +34,8 @@ use crate::state::{Due, State, Stored};
 const SMALL_BYTES_MAX: u64 = 64 << 10;
 /// Even with leave, a place loads no more while this much is uncommitted.
 const UNCOMMITTED_BYTES_MAX: u64 = 4 << 20;
+const LOADED_PER_BALLAST_BYTE: u64 = 4;
+const BALLAST_BYTES_MAX: u64 = 4 << 20;
 const PAUSE_SECONDS_PER_BYTE: f64 = 2e-6;
 /// An agent's longest pause while the memory is not overdrawn, and the longest that a place keeps its leave.
 const PAUSE_MAX: Duration = Duration::from_secs(3);
@@ -311,11 +317,24 @@ impl Leader {
         };
         self.draft.count_load(bytes);
         self.draft.change(change);
+        if queue.kind == Kind::Outcome && queue.size == Size::Large {
+            self.add_ballast(context, bytes / LOADED_PER_BALLAST_BYTE);
+        }
         true
+    }
+
+    fn add_ballast(&mut self, context: Context<'_>, bytes: u64) {
+        let bytes = bytes.min(BALLAST_BYTES_MAX);
+        if self.draft.state().version >= VERSION_16 && !room::is_short_of_disk(context) {
+            self.draft.change(Change::Ballast(vec![0; bytes as usize].into()));
+        }
     }
 
     fn turn_of(&self, context: Context<'_>, queue: &mut Queue) -> Turn {
         let (due, loaded_bytes) = (&queue.all[0], self.loading_bytes());
+        if due.what == Stored::Page && self.draft.state().awaits_letters_of_walk() {
+            return Turn::Later;
+        }
         let is_within_share =
             context.room.memory.is_none() || loaded_bytes + due.bytes <= context.room.share_bytes;
         // What the account of memory includes already is no growth.

@@ -236,6 +236,8 @@ pub enum Change {
     },
     /// Another home has taken this message, which has no value here. It needs format 16.
     Receipt(Box<crate::agent::sent::OwnerMessage>),
+    /// Does nothing, but makes a record that loads much as heavy as that deserves (`leader/load.rs`). It needs format 16.
+    Ballast(Bytes),
 
     /// Does nothing. It stays last, so that it changes no other variant's number.
     #[cfg(feature = "trial-version")]
@@ -279,6 +281,7 @@ impl Change {
             Change::KeepState { state, .. } => state.bytes.size_bytes(),
             Change::Mail { letter, .. } | Change::Read { letter, .. } => letter.size_bytes(),
             Change::Outside(change) => change.size_bytes(),
+            Change::Ballast(bytes) => bytes.len(),
             Change::Send { message, .. } => message.json.len(),
             Change::Claim { launch, .. } => launch.size_bytes(),
             Change::Launch(claimed) => claimed.launch.size_bytes(),

@@ -21,6 +21,7 @@ impl State {
         for (lost, era) in losses {
             if self.loss_recovery.note_loss(lost, era) {
                 self.drop_walk();
+                self.drop_sightings();
                 self.shut_out(lost, era, events);
             }
         }

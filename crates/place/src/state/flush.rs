@@ -56,6 +56,7 @@ impl State {
         QueuedLaunch => queue.waiting,
         OutsideCall => outside.calls,
         Swapped => swapped,
+        Sighting => loss_recovery.sightings,
     }
 
     listed! { plain_shelves, plain_shelves_mut, dyn AnyShelf:
@@ -130,13 +131,14 @@ impl State {
     }
 
     /// For a test: the length of the header that a flush would write now, and what the accounts would have of it. It is
-    /// `None` during a restore, and while a loss recovery notes the living agents, which are counted only roughly.
+    /// `None` during a restore, and while a loss recovery of an earlier format notes the living agents.
     pub fn audit_header(&self) -> Option<(u64, u64)> {
         let mut state = self.clone();
         state.shelve(state.version);
         let counted = state.header_bytes() + state.usage().name_bytes + state.sessions.size_bytes();
         let counted = counted + state.outbox.bytes().total();
-        (self.loss_recovery.seen.is_none() && self.backup.loading_bytes() == 0)
+        (self.loss_recovery.seen.as_ref().is_none_or(BTreeMap::is_empty)
+            && self.backup.loading_bytes() == 0)
             .then(|| (state.encode_header().len() as u64, counted))
     }
 

@@ -24,6 +24,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,9 @@ use crate::store::shelf::{Names, as_set};
 
 const SEEN_ENTRIES: usize = 8;
 
+/// By launch and home.
+type Seen = BTreeMap<(LaunchKey, PlaceId), LiveAgents>;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LossRecovery {
     pub(crate) lost: BTreeMap<PlaceId, Era>,
@@ -48,8 +52,11 @@ pub struct LossRecovery {
     pub(crate) reached: (Era, Phase),
     /// For each channel, the floor that it must reach before the current phase is over.
     pub(crate) marks: BTreeMap<PlaceId, Sequence>,
-    /// The machines that have been seen alive, by launch and home. `None` outside `Watch` to `Report`.
-    pub(crate) seen: Option<BTreeMap<(LaunchKey, PlaceId), LiveAgents>>,
+    /// The machines that have been seen alive. `None` outside `Watch` to `Report`.
+    pub(crate) seen: Option<Seen>,
+    /// From format 16 on, each change ends by moving those here. No earlier format has the field, so only its keys store it.
+    #[serde(skip)]
+    pub(crate) sightings: super::sightings::Sightings,
     /// The agents that were leaving their callers when `Part` began.
     pub(crate) parting: BTreeSet<(LaunchKey, AgentId)>,
     /// The batches that have taken a step here, or that had a launch record here during a `Report`.
@@ -137,6 +144,10 @@ impl LossRecovery {
         self.list_live_agents(resident, resident.boundaries.len());
     }
 
+    pub(super) fn notice_parked(&mut self, resident: &Resident) {
+        self.list_live_agents(resident, resident.boundaries.len());
+    }
+
     /// Notes the sender of a letter. A machine that ends in its first step after arriving is never
     /// stored, so its letter is the only sign of it.
     pub fn notice_letter(&mut self, to: PlaceId, letter: &Letter) {
@@ -215,9 +226,11 @@ impl State {
             }
             _ => false,
         };
-        let is_flushed =
-            self.loss_recovery.marks.iter().all(|(to, mark)| self.outbox.floor(*to) >= *mark);
-        is_flushed && !self.is_walking() && !self.residents.active().any(owes_a_step)
+        self.has_reached_marks() && !self.is_walking() && !self.residents.active().any(owes_a_step)
+    }
+
+    pub(super) fn has_reached_marks(&self) -> bool {
+        self.loss_recovery.marks.iter().all(|(to, mark)| self.outbox.floor(*to) >= *mark)
     }
 
     pub(super) fn take_loss_recovery(&mut self, order: LossRecoveryOrder, events: &mut Vec<Event>) {
@@ -251,8 +264,11 @@ impl State {
             false => self.drop_own_copies(events),
         }
         self.loss_recovery.seen = Some(BTreeMap::new());
-        for (_, parked) in self.residents.parked.starting_at(None) {
-            self.loss_recovery.list_live_agents(&parked.resident, parked.resident.boundaries.len());
+        if self.version < VERSION_16 {
+            self.residents
+                .parked
+                .starting_at(None)
+                .for_each(|(_, it)| self.loss_recovery.notice_parked(&it.resident));
         }
         for (_, resident) in self.residents.active() {
             // The callers of an agent in doubt are here whatever its verdict.
@@ -300,10 +316,39 @@ impl State {
     fn report_live_agents(&mut self, order: &LossRecoveryOrder, events: &mut Vec<Event>) {
         self.loss_recovery.parting.clear();
         let seen = self.loss_recovery.seen.take().unwrap_or_default();
-        self.loss_recovery.batches.extend(seen.keys().map(|(launch, _)| launch.batch.clone()));
         self.loss_recovery.batches.extend(self.homes.values().flat_map(Home::batch_names));
-        let seen_launches = seen.keys().map(|(key, home)| KnownLaunch::new(key.clone(), *home));
-        let mut letters = self.letters_to_stand_ins(order, seen_launches);
+        let is_paged = self.version >= VERSION_16;
+        // An unconfirmed claim is left out. Its home may yet refuse it, and the id is then free again.
+        // The parked agents have all been seen.
+        let parked = self.launches_of_parked().take_while(|_| !is_paged);
+        let known = self.launches_of_homes().chain(self.launches_of_active()).chain(parked);
+        let known = Vec::from_iter(known.filter(|it| order.concerns(it)));
+        let letters = self.letters_to_stand_ins(order, known, &seen, true);
+        self.send_report(letters, seen, events);
+        match is_paged {
+            true => self.begin_walk(Task::Report(Arc::new(order.clone()))),
+            false => self.name_unreturned_outcomes(events),
+        }
+    }
+
+    /// One page of a walk.
+    pub(super) fn report(
+        &mut self,
+        order: &LossRecoveryOrder,
+        seen: Seen,
+        events: &mut Vec<Event>,
+    ) {
+        let letters = self.letters_to_stand_ins(order, Vec::new(), &seen, false);
+        self.send_report(letters, seen, events);
+    }
+
+    fn send_report(
+        &mut self,
+        mut letters: Vec<(PlaceId, Letter)>,
+        seen: Seen,
+        events: &mut Vec<Event>,
+    ) {
+        self.loss_recovery.batches.extend(seen.keys().map(|(launch, _)| launch.batch.clone()));
         let mut by_home: BTreeMap<PlaceId, Vec<(LaunchKey, LiveAgents)>> = BTreeMap::new();
         for ((launch, home), live_agents) in seen {
             by_home.entry(home).or_default().push((launch, live_agents));
@@ -311,30 +356,28 @@ impl State {
         letters.extend(by_home.into_iter().map(|(to, seen)| (to, Letter::LiveAgents(seen))));
         for (to, letter) in letters {
             self.outbox.push(to, Item::letter(letter), events);
+            self.loss_recovery.marks.insert(to, self.outbox.next.get(to));
         }
-        self.name_unreturned_outcomes(events);
     }
 
     /// What the stand-ins need from this place to rebuild the lost records and claims.
     fn letters_to_stand_ins(
         &self,
         order: &LossRecoveryOrder,
-        seen: impl Iterator<Item = KnownLaunch>,
+        mut known: Vec<KnownLaunch>,
+        seen: &Seen,
+        is_first: bool,
     ) -> Vec<(PlaceId, Letter)> {
-        // An unconfirmed claim is left out. Its home may yet refuse it, and the id is then free again.
-        let is_lost = |place| order.lost.iter().any(|(lost, _)| *lost == place);
-        let concerns = |it: &KnownLaunch| {
-            is_lost(it.home) || is_lost(it.key.registrar_among(&order.registrars))
-        };
-        let known = Vec::from_iter(self.accepted_launches().chain(seen).filter(concerns));
+        let seen = seen.keys().map(|(key, home)| KnownLaunch::new(key.clone(), *home));
+        known.extend(seen.filter(|it| order.concerns(it)));
         let is_added = |place: PlaceId| place.0 >= order.registrars.end;
         let mut letters = Vec::new();
         for &(lost, stand_in) in &order.lost {
             // From format 15 on, a place that was down may have heard of a name only from a registry.
             let is_registry = order.registrars.start > 0 && order.registrars.contains(&lost.0);
-            if (!is_added(lost) && is_added(stand_in))
-                || (is_registry && self.version >= VERSION_15)
-            {
+            let lacks_names = (!is_added(lost) && is_added(stand_in))
+                || (is_registry && self.version >= VERSION_15);
+            if is_first && lacks_names {
                 letters.push((stand_in, Letter::ClosedBatches(self.closed_batches())));
             }
             let claims =

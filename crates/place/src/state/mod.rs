@@ -39,6 +39,7 @@ mod salvage_rounds;
 mod schedules;
 mod sent;
 pub mod session;
+mod sightings;
 mod sizes;
 mod swap;
 mod switch;
@@ -300,15 +301,24 @@ impl State {
     /// Every launch of which this place has a record, a claim or an agent. Some may come twice.
     pub fn known_launches(&self) -> impl Iterator<Item = KnownLaunch> {
         let unconfirmed = self.homes.values().flat_map(|home| home.claims.launches(false));
-        self.accepted_launches().chain(unconfirmed)
+        let of_agents = self.launches_of_active().chain(self.launches_of_parked());
+        self.launches_of_homes().chain(of_agents).chain(unconfirmed)
     }
 
-    /// Like `known_launches`, without the launches that their homes may still refuse.
-    fn accepted_launches(&self) -> impl Iterator<Item = KnownLaunch> {
-        let of_homes = self.homes_held().flat_map(|(id, home)| home.known_launches(*id));
-        let parked = self.residents.parked.starting_at(None).map(|it| it.1.resident.terms.clone());
-        let terms = self.residents.active().map(|(_, it)| it.terms.clone()).chain(parked);
-        of_homes.chain(terms.map(|terms| KnownLaunch::new(terms.launch.clone(), terms.home)))
+    /// Without those that their homes may still refuse.
+    fn launches_of_homes(&self) -> impl Iterator<Item = KnownLaunch> {
+        self.homes_held().flat_map(|(id, home)| home.known_launches(*id))
+    }
+
+    fn launches_of_active(&self) -> impl Iterator<Item = KnownLaunch> {
+        self.residents
+            .active()
+            .map(|(_, it)| KnownLaunch::new(it.terms.launch.clone(), it.terms.home))
+    }
+
+    fn launches_of_parked(&self) -> impl Iterator<Item = KnownLaunch> {
+        let terms = self.residents.parked.starting_at(None).map(|it| it.1.resident.terms.clone());
+        terms.map(|it| KnownLaunch::new(it.launch.clone(), it.home))
     }
 
     pub fn summary(&self) -> Summary {
@@ -436,6 +446,7 @@ impl State {
             Change::NoteRetirements(count) => self.note_retirements(count),
             Change::Skip { to, next } => *self.outbox.next.get_mut(to) = next,
             Change::LossRecovery(order) => self.take_loss_recovery(order, events),
+            Change::Ballast(_) => {}
             Change::Walk { bytes_max } => self.walk_on(bytes_max, events),
             Change::SetCapacity { capacity, session } => {
                 (self.capacity, self.capacity_session) = (capacity, session)
@@ -448,6 +459,7 @@ impl State {
             Change::OpenSession => self.sessions.open(self.clock, self.time_of_day()),
             Change::Remember { once, answers } => self.sessions.remember(once, answers),
         }
+        self.store_sightings();
     }
 
     /// Whether posts and answers for `to` can be delivered within the record that sends them. That

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use super::{Event, State};
 use crate::agent::resident::Wait;
+use crate::common::version::VERSION_16;
 use crate::ids::ResidentId;
 
 impl State {
@@ -30,6 +31,9 @@ impl State {
         // The wait of one that was woken in the store has yet to be ended, and may be a hold.
         if let Some((0, _)) = listed {
             return self.put_woken(id, resident.into(), events);
+        }
+        if self.version >= VERSION_16 {
+            self.loss_recovery.notice_parked(&resident);
         }
         self.residents.insert(id, resident.into());
         events.push(Event::Runnable(id));

@@ -60,6 +60,8 @@ pub enum Kind {
     Swapped = 72,
     /// By list, id and origin. It has keys only from format 16 on.
     SalvagedLeftovers = 73,
+    /// By era, home, launch and machine. Likewise.
+    Sighting = 74,
     /// The rest are shelves, which have keys only from format 16 on. These are by the batch's name.
     Batch = 80,
     ClaimList = 81,

@@ -5,10 +5,10 @@ use waypoint_place::{
     State,
 };
 
-use crate::launches::{launch, lose_with, salvage};
+use crate::launches::{launch, lose_with, outcomes, salvage};
 use crate::outcome_copies::lose_next;
 use crate::room::little_memory;
-use crate::world::{A, B, HOME, World};
+use crate::world::{A, B, HOME, World, result};
 
 const LAUNCHES: u64 = 24;
 const HELD_BYTES_MAX: u64 = 4 << 20;
@@ -57,6 +57,8 @@ fn lose_in_little_memory(world: &mut World, at: PlaceId, replica: Option<&State>
         let after = (follower.size_bytes(), follower.memory_bytes());
         let growth = after.0.saturating_sub(before.0).max(after.1.saturating_sub(before.1));
         assert!(growth < HELD_BYTES_MAX, "a record has loaded {growth} bytes");
+        let size = record.len() as u64;
+        assert!(growth < 16 * size + (256 << 10), "a record of {size} bytes has loaded {growth}");
     }
     world.pass(30.0);
 }
@@ -101,6 +103,24 @@ fn a_home_ends_launches_with_much_output_in_pages() {
     let mut world = world_with(B, "def main(_): print('x' * 500_000); travel('a'); sleep(9999)");
     lose_in_little_memory(&mut world, B, None);
     assert_all_have_ended(results(&mut world, B));
+}
+
+#[test]
+fn the_agents_that_a_place_has_seen_wait_in_the_store_and_are_all_reported() {
+    let source = "def main(_):
+    children = [spawn(lambda: sleep(100) or 1) for _ in range(3000)]
+    return sum(it.join() for it in children)";
+    let mut world = World::new();
+    world.set_capacity(B, 5000);
+    launch(&mut world, B, "a", source);
+    world.pass(1.0);
+    lose_with(&mut world, &[A], |world, phase| {
+        world.flush(B);
+        assert!(held_bytes(world, B) < 100_000, "before {phase:?}");
+        world.fail_over(B);
+    });
+    world.pass(100.0);
+    assert_eq!(result(&outcomes(&mut world, B)[0]), 3000);
 }
 
 /// `A` is lost, and its stand-in has judged only some of its launches.

@@ -19,6 +19,7 @@ impl Convert for v10::state::loss_recovery::LossRecovery {
             reached: self.reached.convert(),
             marks: self.marks,
             seen: self.seen.convert(),
+            sightings: Default::default(),
             parting: self.parting,
             batches: self.batches.into(),
             doubtful: self.doubtful.into(),
