@@ -101,6 +101,17 @@ impl Inbound {
 mod tests {
     use super::*;
 
+    /// This is an open bug, which is among the known issues.
+    #[test]
+    #[should_panic = "it stays in memory for every source"]
+    fn the_floors_of_thousands_of_idle_sources_take_no_memory() {
+        let mut inbound = Inbound::default();
+        for from in (0..5000).map(PlaceId) {
+            inbound.decide(from, Sequence(0), Sequence(1), Verdict::Accepted);
+        }
+        assert!(inbound.windows.memory_bytes() < 16 << 10, "it stays in memory for every source");
+    }
+
     #[test]
     fn every_verdict_is_remembered_until_the_floor_passes_it() {
         let (from, mut random) = (PlaceId(7), fastrand::Rng::with_seed(1));

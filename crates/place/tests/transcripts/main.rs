@@ -17,6 +17,7 @@ mod cleanup;
 mod cleanup_agents;
 mod cleanup_loops;
 mod clients;
+mod cliffs;
 mod clocks;
 mod conflicts;
 mod convoys;
