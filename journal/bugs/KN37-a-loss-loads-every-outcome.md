@@ -6,10 +6,12 @@
 
 **Cause.** Salvage made all its commands before it sent the first. The stand-in keeps every outcome that it is sent in memory, until one record judges them all.
 
-**Fix.** In part. Salvage reads outcomes and parked agents 8 MiB at a time, and the same node now peaks at 71 MiB. It still reads the launches' names and mailboxes at once.
+Six more things grew in the same way. One record judged every launch, with all its output. The last states and the unread mail that replicas sent lay in the header. A replica built all mail and output before it sent any. Every place listed each of its living agents in its header, at 1.6 kB each. And a follower that caught up took any number of tiny records that each loaded a megabyte.
 
-The stand-in is as it was, and no fix has been tried. It could turn outcomes away when memory is short, as it does when its disks are, but `results` would then exit 1 after a recovery that had ended. It should store them, and judge in several records.
+**Fix.** Salvage reads 8 MiB at a time. From format 16 on, what it sends waits in the store, and each phase goes through a place's launches in pages ([1210](../decisions/1210-a-loss-recovery-goes-in-pages.md), which has the measurements).
 
-**Test.** `crates/place/tests/transcripts/salvage_rounds.rs`. `losses:recovery-of-many-outcomes` shows the stand-in's part, and is expected to fail.
+**What is left.** The launches whose record or claim was at the lost place are still named all at once: by each survivor, by each of its replicas, and by the stand-in to its witness. 400,000 at one place took a node to 784 MiB. So are the messages that agents carry. A cluster that has not been finalized is as it was.
 
-**Cost.** A home that does not answer now also holds up what later rounds have for other homes.
+**Test.** The cases `loss_memory:*`, and the transcripts `loss_walks.rs` and `salvage_rounds.rs`. `losses:recovery-of-many-outcomes` is unchanged, and is still expected to fail. It allows 150 MiB on a host of any size, and saw 228 and 274. A large host lets 96 MiB of changes wait for each flush, and keeps 256 MiB of entries, which we take to be the reason.
+
+**Cost.** A loss recovery takes a commit for each megabyte, and `Report` a round trip for each thousand agents. A record that loads an outcome of over 64 KiB writes a quarter as much to the log. A home that does not answer also holds up what later rounds of salvage have for other homes.

@@ -12,4 +12,4 @@
 
 **What it cost.** A hop between places that deal with few others searches a short list.
 
-**What is left.** A place never forgets another. Each pair that has exchanged an agent takes 24 to 80 bytes at each replica, so nodes of 1 GiB that hold all of 5,000 places refuse launches after some millions of pairs.
+**What is left.** A place never forgets another. Each pair that has exchanged an agent takes 24 to 80 bytes at each replica, so nodes of 1 GiB that hold all of 5,000 places refuse launches after some millions of pairs. The floors would have to go to the store, which would put a read on the path of a hop. That was not tried. `the_floors_of_thousands_of_idle_sources_take_no_memory` is expected to fail.

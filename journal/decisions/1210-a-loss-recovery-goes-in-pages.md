@@ -23,3 +23,8 @@ are a field of the batch. They have a map of their own, which only its keys stor
 
 - With outcomes and states in the store, 1,200 launches with 500 kB of mail each still killed every node. The sender built all
   mail at once, and the stand-in kept it in the batch.
+- With every record bounded, 1,200 launches with 500 kB of output still put all three nodes into a loop of crashes. We first
+  suspected the sender, and then the late leftovers. A debugger showed one flush with all 600 MB. A page's record is a few bytes,
+  and every window and batch of replication counts bytes, so a follower applied hundreds at once. Stopping a follower in the
+  middle of what Raft has handed it would have moved the position of every checkpoint. So such a record carries ballast instead.
+  The end of a launch with much output had the same flaw, and has it too.
