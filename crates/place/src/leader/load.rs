@@ -325,7 +325,8 @@ impl Leader {
 
     fn add_ballast(&mut self, context: Context<'_>, bytes: u64) {
         let bytes = bytes.min(BALLAST_BYTES_MAX);
-        if self.draft.state().version >= VERSION_16 && !room::is_short_of_disk(context) {
+        let fits = !room::is_short_of_disk(context) && super::salvage::fits(context, bytes);
+        if self.draft.state().version >= VERSION_16 && fits {
             self.draft.change(Change::Ballast(vec![0; bytes as usize].into()));
         }
     }
