@@ -24,7 +24,7 @@ fn a_server_away_from_its_home_is_given_many_calls_at_once() {
 #[should_panic = "the cargo is stored again"]
 fn a_hop_that_waits_does_not_store_cargo_that_its_place_has_stored_before() {
     let source = "def main(_):
-    cargo = randbytes(1_000_000)
+    cargo = bytes(1_000_000)
     sleep(10)
     travel('b')
     return len(cargo)";
