@@ -28,3 +28,15 @@ are a field of the batch. They have a map of their own, which only its keys stor
   and every window and batch of replication counts bytes, so a follower applied hundreds at once. Stopping a follower in the
   middle of what Raft has handed it would have moved the position of every checkpoint. So such a record carries ballast instead.
   The end of a launch with much output had the same flaw, and has it too.
+
+## Measured
+
+The largest of three nodes on hosts of 1 GiB, in single runs on an overloaded machine. Launches had 500 kB each.
+
+| what the loss met | MB |
+|---|---|
+| 1,200 outcomes | 324 |
+| 1,200 launches with output at the lost home | 538 |
+| The same at another home | 231 |
+| 1,200 launches with unread mail | 251 |
+| 1,200 sleepers, before ballast | 282 |
