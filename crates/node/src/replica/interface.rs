@@ -248,6 +248,7 @@ pub struct RunSummary {
     pub retained_index: Option<u64>,
     pub load: Totals,
     pub under_way: waypoint_place::OwnerCounts,
+    pub heavy_owners: waypoint_place::OwnerCounts,
 }
 
 /// What a replica adds to the totals of its node.

@@ -323,6 +323,7 @@ impl Replica {
             retained_index: Some(self.trimmable_index())
                 .filter(|it| self.raft.log().base().index < *it),
             under_way: under_way.clone(),
+            heavy_owners: self.place.heavy_owners(),
             load: Totals {
                 agents_under_way: under_way.total(),
                 paused_bytes: self.place.paused_bytes(),

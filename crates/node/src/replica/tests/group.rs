@@ -309,6 +309,7 @@ impl Group {
             backstop: &(),
             programs: Default::default(),
             programs_coming: Vec::new(),
+            heavy_owners: Default::default(),
             hints: Default::default(),
             nodes,
             slowdown: 1,
