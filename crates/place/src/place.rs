@@ -9,7 +9,7 @@ use crate::agent::hints::Hints;
 use crate::command::{Command, Ticket};
 use crate::common::encoding::Malformed;
 use crate::common::prefetch::prefetch;
-use crate::common::tenant::OwnerCounts;
+use crate::common::tenant::{OwnerCounts, Tenant};
 use crate::handoff::message::Message;
 use crate::host::long::{Done, Stepped};
 use crate::host::{Context, Counters, Output, Proposal};
@@ -21,6 +21,8 @@ use crate::record::stored;
 use crate::record::stored::Elided;
 use crate::state::{State, Summary};
 use crate::store::base::Base;
+
+const HEAVY_BYTES_MIN: u64 = 256 << 10;
 
 /// About as much as the queues of a link hold.
 const MAIL_BYTES_MAX: u64 = 64 << 20;
@@ -148,7 +150,7 @@ impl Place {
     }
 
     /// A throttled owner's agents begin no step here. A new leader throttles nobody.
-    pub fn set_throttled(&mut self, owner: crate::common::tenant::Tenant, is_throttled: bool) {
+    pub fn set_throttled(&mut self, owner: Tenant, is_throttled: bool) {
         self.leader.iter_mut().for_each(|leader| leader.set_throttled(owner, is_throttled));
     }
 
@@ -289,6 +291,20 @@ impl Place {
     /// long ago.
     pub fn agents_under_way(&self) -> OwnerCounts {
         self.leader.as_ref().map(|leader| leader.agents_under_way()).unwrap_or_default()
+    }
+
+    /// The memory that each owner's agents take, unless all of them together take little.
+    pub fn heavy_owners(&self) -> OwnerCounts {
+        let residents = self.committed.current().map(|it| &it.residents);
+        let Some(residents) = residents.filter(|it| it.active_bytes() >= HEAVY_BYTES_MIN) else {
+            return OwnerCounts::default();
+        };
+        let owners = residents.bytes().owners();
+        owners
+            .map(|it| {
+                (Tenant::of_owner(it).unwrap_or_default(), residents.active_bytes_of(it) as usize)
+            })
+            .collect()
     }
 
     /// The programs that the leader's queued work needs, and that no proposal has named yet.

@@ -52,6 +52,7 @@ impl Node {
             has_readers: self.reads.has_readers(self.now.moment),
             turns_max: self.settings.turns_per_run_max,
             owners_load_percent: self.load.percents(self.scheduler.under_way(), &self.settings),
+            heavy_owners: self.scheduler.heavy_owners.clone(),
             batches_load_percent: self
                 .load
                 .percents_of_batches(self.scheduler.under_way(), &self.settings),

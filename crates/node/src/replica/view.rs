@@ -50,6 +50,7 @@ pub struct View {
     /// Whether clients have lately read tables at this node.
     pub has_readers: bool,
     pub owners_load_percent: waypoint_place::OwnerCounts,
+    pub heavy_owners: waypoint_place::OwnerCounts,
     pub batches_load_percent: Vec<(waypoint_place::BatchTag, usize)>,
     /// How many turns a place may take in one run. With none, the replica runs no agent.
     pub turns_max: usize,
@@ -77,6 +78,10 @@ pub struct Pressure {
 impl Hosts for View {
     fn disk_apart_from(&self, at: PlaceId, other: PlaceId) -> Option<Headroom> {
         self.members(at).disk_without(|node| self.topology.map.members(other).any(|it| it == node))
+    }
+
+    fn heavy_owners(&self) -> waypoint_place::OwnerCounts {
+        self.heavy_owners.clone()
     }
 }
 

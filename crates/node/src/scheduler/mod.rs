@@ -82,6 +82,7 @@ pub struct Scheduler {
     /// The sum of all the replicas' loads.
     load: Totals,
     under_way: OwnerCounts,
+    pub heavy_owners: OwnerCounts,
     led: BTreeSet<GroupId>,
     /// The leaders with open offers, and some that have had none since they were listed.
     offerers: Vec<GroupId>,
@@ -215,6 +216,7 @@ impl Scheduler {
             retained: VecDeque::new(),
             load: Totals::default(),
             under_way: OwnerCounts::default(),
+            heavy_owners: OwnerCounts::default(),
             led: BTreeSet::new(),
             offerers: Vec::new(),
             recovering: BTreeMap::new(),
@@ -265,6 +267,11 @@ impl Scheduler {
         self.waiting_inputs -= queue.inputs.len();
         self.stored_bytes -= queue.stored_bytes;
         self.alarms.cancel(id);
+        queue
+            .summary
+            .heavy_owners
+            .iter()
+            .for_each(|(it, bytes)| self.heavy_owners.subtract(it, bytes));
         queue.summary.under_way.iter().for_each(|(it, count)| self.under_way.subtract(it, count));
         self.load.replace(queue.summary.load, Totals::default());
         self.led.remove(&id);
@@ -613,6 +620,8 @@ impl Scheduler {
         let queue = self.queues[id.slot()].as_mut().expect("a running replica has a queue");
         let role = summary.role.take().filter(|_| !queue.is_role_in_doubt);
         let before = replace(&mut queue.summary, RunSummary { role, ..summary.clone() });
+        summary.heavy_owners.iter().for_each(|(it, bytes)| self.heavy_owners.add(it, bytes));
+        before.heavy_owners.iter().for_each(|(it, bytes)| self.heavy_owners.subtract(it, bytes));
         summary.under_way.iter().for_each(|(it, count)| self.under_way.add(it, count));
         before.under_way.iter().for_each(|(it, count)| self.under_way.subtract(it, count));
         queue.is_running = false;

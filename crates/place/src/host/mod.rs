@@ -108,6 +108,11 @@ pub struct LongQueue {
 pub trait Hosts {
     /// [`Room::disk`] of the place `at`, without the nodes that also hold `other`.
     fn disk_apart_from(&self, at: PlaceId, other: PlaceId) -> Option<Headroom>;
+
+    /// The sum of [`Place::heavy_owners`](crate::Place::heavy_owners) for this node's replicas.
+    fn heavy_owners(&self) -> OwnerCounts {
+        OwnerCounts::default()
+    }
 }
 
 /// Hosts for which the answer is the same at all places.

@@ -24,6 +24,7 @@ use super::Leader;
 use super::draft::Draft;
 use super::room::{self, Lack};
 use crate::agent::resident::{Wait, Wakeup};
+use crate::common::tenant::Tenant;
 use crate::common::version::VERSION_16;
 use crate::host::{Context, Headroom};
 use crate::ids::{LaunchKey, Moment, Name, ResidentId};
@@ -174,7 +175,8 @@ fn usual_pause(due: &Due) -> Duration {
 }
 
 /// How often an agent's pause doubles. An owner that has next to nothing in memory here does not wait for the overdraft
-/// of others, as long as one such agent at each place would add only a bounded part.
+/// of others, as long as one such agent at each place would add only a bounded part. Nor does one that has next to nothing on
+/// the whole node, which others have filled.
 fn doublings(state: &State, context: Context<'_>, due: &Due) -> u32 {
     let Some(Headroom { free_mib, whole_mib }) = context.room.memory else { return 0 };
     let own_bytes = state.usage_of(due.launch.owner()).working_bytes;
@@ -183,7 +185,14 @@ fn doublings(state: &State, context: Context<'_>, due: &Due) -> u32 {
     let part_bytes = spare_bytes.checked_div(context.room.places.into()).unwrap_or(0);
     let is_bystander = own_bytes < due.bytes.min(context.room.share_bytes)
         && due.bytes <= of_others.max(part_bytes);
-    if is_bystander {
+    let is_alone_among_others = || {
+        let (all, whole_bytes) = (context.hosts.heavy_owners(), u64::from(whole_mib) << 20);
+        let own = all.of(Tenant::of_owner(due.launch.owner()).unwrap_or_default());
+        (own as u64).max(own_bytes) < due.bytes
+            && (all.total() - own) as u64 >= whole_bytes / 2
+            && i64::from(free_mib) * (1 << 20) - due.bytes as i64 >= -(whole_bytes as i64) / 2
+    };
+    if is_bystander || is_alone_among_others() {
         0
     } else {
         (-32.0 * f64::from(free_mib) / f64::from(whole_mib.max(1))) as u32

@@ -145,6 +145,10 @@ impl Residents {
         self.totals.bytes.total().saturating_sub(self.parked.bytes.total())
     }
 
+    pub fn active_bytes_of(&self, owner: &str) -> u64 {
+        self.totals.bytes.of(owner).saturating_sub(self.parked.bytes.of(owner))
+    }
+
     pub fn children_bytes(&self, launch: &LaunchKey) -> u64 {
         self.totals.children_bytes.get(launch).copied().unwrap_or(0)
     }
