@@ -8,8 +8,7 @@
 
 **Fix.** A running agent goes to the disk in exchange for one that has waited. An owner with next to nothing in memory at a place has no doubling, if others hold more there, or if one such agent at each place would add at most a quarter. Outcomes have a queue of their own.
 
-A larger agent still waits if the overdraft is all at other places (TQ8b), because a place does not know whose it is. Sparing each owner's first agent at every place would let the culprit add one at each too.
-The node would have to count memory by owner, which is not built. `wakeups:bystander_elsewhere` is expected to fail. Agents that poll by hopping were not tried.
+An overdraft at other places is [TQ8b](TQ8b-an-overdraft-at-other-places.md). Agents that poll by hopping were not tried.
 
 **Test.** `agents_that_poll_for_those_on_disk_take_turns_with_them`, `one_owners_overdraft_keeps_no_agent_of_another_asleep`.
 
