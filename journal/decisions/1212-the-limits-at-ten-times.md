@@ -19,3 +19,4 @@ So a whole year has not been run. The last row is close to the limit, and a clus
 Launching 1,200 to 1,600 agents at once that each print or return 500 kB took a node to between 724 and 923 MiB. None was killed. We did not find what holds that much.
 
 The simulator's check of headers now covers runs with losses too, and `--many-places` gives a run 200 places.
+Of its first eight seeds, one was stuck: the profile had left the always-full place among those that workloads visit. That is mended, and the seeds have not been run since, so the suite has no line for it yet.

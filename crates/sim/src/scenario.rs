@@ -223,6 +223,8 @@ impl Scenario {
     pub fn add_many_places(&mut self) {
         let (nodes, capacity) = (self.map.nodes.clone(), self.map.initial_capacity);
         self.replace_map(ClusterMap::new(nodes, MANY_PLACES, capacity));
+        // The workloads take the closed place to be the last.
+        self.closed = self.closed.and(self.map.place_ids().last());
     }
 
     /// Two or three regions, of three hosts each. Some hosts have a second node.
