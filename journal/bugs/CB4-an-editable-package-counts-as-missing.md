@@ -10,6 +10,7 @@ A distribution with an `.egg-info` folder likewise has no `metadata.version`, an
 
 **Fix.** The compiler reads `.egg-info` too. A module that an editable distribution provides by a finder is `Unsupported` (`distributions.rs`), which `what_an_installer_leaves_is_not_overlooked` in `compiler/tests/packages.rs` tests. That costs a listing for each module that is absent.
 
-**Zip files are still open,** as CB4z. `client_programs:zipped-package` is expected to fail.
+**Zip files** (CB4z) are now searched as directories are, by the compiler (`archive.rs`, with the crate `zip`) and by the Python client (`trees.py`). Refusing them would have needed the same listing.
+A module that has only a `.pyc` file counted as missing too, and is now `Unsupported`. The tests are `a_zip_file_is_searched_as_a_directory_is`, `a_module_with_no_source_does_not_count_as_absent`, one in `python/tests/test_packages.py`, and the case `client_programs:zipped-package`.
 
 **Test.** `client_programs:editable-package` `client_programs:egg-info-plugin` in `tests/cases/`. The controls have a plain path in the `.pth` file, and a `.dist-info`.

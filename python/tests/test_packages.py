@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import zipfile
 from pathlib import Path
 
 import pytest
@@ -36,6 +37,20 @@ def test_the_interpreters_own_packages_come_first(cluster, tmp_path):
         env = {"WAYPOINT_CLUSTER": os.environ["WAYPOINT_CLUSTER"], "PYTHONPATH": "extra", **active}
         command = [tmp_path / "own/bin/python", "-Bc", SCRIPT.replace("night", f"n{len(active)}")]
         assert subprocess.check_output(command, cwd=tmp_path, env=env) == b"121\n"
+
+
+@pytest.mark.parametrize("padding", [0, 1 << 17], ids=["sent", "built here"])
+def test_a_package_in_a_zip_file_goes_with_the_program(cluster, tmp_path, padding):
+    with zipfile.ZipFile(tmp_path / "all.zip", "w", zipfile.ZIP_DEFLATED) as archive:
+        archive.writestr("fees.py", "FEE = 100" + "\n" * padding)
+        archive.writestr("lib/tariffs/__init__.py", "from .rates import RATE")
+        archive.writestr("lib/tariffs/rates.py", "from pkgutil import get_data\nRATE = int(get_data('tariffs', 'rate'))")
+        archive.writestr("lib/tariffs/rate", "21")
+    job = "import tariffs, fees\ndef main(): return tariffs.RATE + fees.FEE"
+    write(tmp_path, {"job.py": job, "later/fees.py": "FEE = 0"})
+    paths = ["all.zip", "all.zip/lib", "later", str(Path(waypoint.__file__).parent.parent)]
+    env = os.environ | {"PYTHONPATH": os.pathsep.join(paths)}
+    assert subprocess.check_output([sys.executable, "-Bc", SCRIPT], cwd=tmp_path, env=env) == b"121\n"
 
 
 @pytest.fixture

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use waypoint_client::api::PROGRAM_BYTES_MAX;
-use waypoint_compiler::{BuildError, Built, Sources};
+use waypoint_compiler::{Archive, BuildError, Built, Sources};
 use waypoint_machine::Budget;
 
 use crate::error::Error;
@@ -11,16 +11,16 @@ use crate::error::Error;
 /// Where a program's imports are looked for, after its own directory.
 #[derive(clap::Args)]
 pub struct ImportPaths {
-    /// Also import from this directory, before the active virtual environment. May be repeated
+    /// Also import from this directory or zip file, before the active virtual environment. May be repeated
     #[arg(long = "import-path", value_name = "DIR")]
     directories: Vec<PathBuf>,
 }
 
 impl ImportPaths {
     pub fn sources(&self, file: &Path) -> Result<Sources, Error> {
-        if let Some(missing) = self.directories.iter().find(|directory| !directory.is_dir()) {
+        if let Some(missing) = self.directories.iter().find(|it| !can_import_from(it)) {
             return Err(Error::Input(format!(
-                "--import-path {} is not a directory",
+                "--import-path {} is not a directory or a zip file",
                 missing.display()
             )));
         }
@@ -51,8 +51,12 @@ fn installed_in(environment: &Path) -> Vec<PathBuf> {
             directories.extend(lines.map(|it| packages.join(it)));
         }
     }
-    directories.retain(|directory| directory.is_dir());
+    directories.retain(|it| can_import_from(it));
     directories
+}
+
+fn can_import_from(path: &Path) -> bool {
+    path.is_dir() || Archive::at(path).is_some()
 }
 
 /// Gives `print` what the top levels printed, even if one of them failed.

@@ -11,6 +11,7 @@
 //! Each pass after the first reports what it finds and goes on, so a user sees all of a file's
 //! errors at once. [`load`] finds a module by its name, and [`build`](mod@build) runs the top levels.
 
+mod archive;
 mod build;
 mod builtins;
 mod check;
@@ -33,6 +34,7 @@ mod surrogates;
 mod trials;
 mod unit;
 
+pub use archive::Archive;
 pub use build::{BuildError, Built, build, build_library_only, compile};
 pub use check::check;
 pub use diagnostic::{Diagnostic, Diagnostics, Kind};

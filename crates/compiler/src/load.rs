@@ -196,6 +196,10 @@ impl<'a> Loader<'a> {
             Some(Located::File(at)) => from_file(at, false)?,
             Some(Located::Package(at)) => from_file(at.join("__init__.py"), true)?,
             Some(Located::Namespace(_)) => from_text(module, "", Origin::Program, true)?,
+            Some(Located::Bytecode) => {
+                let refusal = "_unsupported(f'importing `{__name__}`, which is installed without its source,')";
+                from_text(module, refusal, Origin::Library, false)?
+            }
             Some(Located::Extension) => {
                 from_text(module, "raise _extension_error(__name__)", Origin::Library, false)?
             }

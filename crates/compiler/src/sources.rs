@@ -6,7 +6,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 
-use crate::BuildError;
+use crate::{Archive, BuildError};
 
 /// Bounds how deeply a file can nest, and so the stack that its syntax tree needs.
 pub(crate) const FILE_BYTES_MAX: usize = 256 << 10;
@@ -26,6 +26,7 @@ pub struct Sources {
 #[derive(Clone, Debug)]
 enum Root {
     Directory(PathBuf),
+    Archive(Arc<Archive>),
     Memory(SentDirectory),
 }
 
@@ -121,6 +122,8 @@ pub(crate) enum Located {
     Namespace(Vec<Location>),
     /// It is written in C.
     Extension,
+    /// It has no source.
+    Bytecode,
 }
 
 impl Location {
@@ -169,9 +172,18 @@ impl Sources {
         Sources::in_memory(file, [(file.to_owned(), source.to_owned())])
     }
 
-    /// Also looks for imports in these directories, in order, after the program's own.
+    /// Also looks for imports in these directories or zip files, in order, after the program's own.
     pub fn with_import_paths(mut self, paths: impl IntoIterator<Item = PathBuf>) -> Sources {
-        self.roots.extend(paths.into_iter().map(Root::Directory));
+        for path in paths {
+            let root = match Archive::at(&path) {
+                Some(archive) => {
+                    self.look_at(archive.file.clone());
+                    Root::Archive(archive.into())
+                }
+                None => Root::Directory(path),
+            };
+            self.roots.push(root);
+        }
         self
     }
 
@@ -218,7 +230,7 @@ impl Sources {
         }
         let real = |root: &Root, path: &str| match root {
             Root::Directory(root) => root.join(path).canonicalize().ok(),
-            Root::Memory(_) => None,
+            Root::Archive(_) | Root::Memory(_) => None,
         };
         let path = directory.trim_start_matches("./").trim_end_matches('/');
         let meant = real(&self.roots[0], path);
@@ -256,11 +268,23 @@ impl Sources {
             if self.is_file(&file) {
                 return Some(Located::File(file));
             }
-            let is_extension = |it: &String| it.ends_with(".so") && stem(it) == name;
-            if self.list(directory).iter().any(is_extension) {
-                return Some(Located::Extension);
+            let compiled = |files: &[String], name: &str| {
+                if files.iter().any(|it| it.ends_with(".so") && stem(it) == name) {
+                    return Some(Located::Extension);
+                }
+                files
+                    .iter()
+                    .any(|it| it.strip_suffix(".pyc") == Some(name))
+                    .then_some(Located::Bytecode)
+            };
+            if let Some(found) = compiled(&self.list(directory), name) {
+                return Some(found);
             }
-            portions.extend(Some(inner).filter(|inner| !self.list(inner).is_empty()));
+            let inside = self.list(&inner);
+            if let Some(found) = compiled(&inside, "__init__") {
+                return Some(found);
+            }
+            portions.extend((!inside.is_empty()).then_some(inner));
         }
         (!portions.is_empty()).then_some(Located::Namespace(portions))
     }
@@ -297,6 +321,7 @@ impl Sources {
                 around.find(|it| it.is_dir()).map(|it| self.look_at(it.to_owned()));
                 path.is_file()
             }
+            Root::Archive(archive) => archive.is_file(&at.path),
             Root::Memory(sent) => sent.is_file(&at.path),
         }
     }
@@ -313,6 +338,7 @@ impl Sources {
                     .flatten();
                 entries.filter_map(|entry| entry.file_name().into_string().ok()).collect()
             }
+            Root::Archive(archive) => archive.list(&directory.join("").path),
             Root::Memory(sent) => sent.list(&directory.join("").path),
         };
         names.sort();
@@ -347,6 +373,7 @@ impl Sources {
         let read = match &self.roots[file.root] {
             Root::Directory(root) => std::fs::File::open(self.look_at(root.join(&file.path)))
                 .and_then(|file| file.take(limit as u64).read_to_end(&mut bytes)),
+            Root::Archive(archive) => archive.read(&file.path, limit, &mut bytes),
             Root::Memory(sent) => (sent.contents(&file.path, limit))
                 .ok_or(io::ErrorKind::NotFound.into())
                 .and_then(|mut contents| contents.read_to_end(&mut bytes)),
@@ -357,6 +384,7 @@ impl Sources {
     fn unreadable(&self, file: &Location, error: io::Error) -> BuildError {
         let path = match &self.roots[file.root] {
             Root::Directory(root) if root != Path::new(".") => root.join(&file.path),
+            Root::Archive(archive) => archive.file.join(&file.path),
             _ => file.path.clone().into(),
         };
         BuildError::Read { path, error }
@@ -368,7 +396,7 @@ impl Located {
         match self {
             Located::Package(directory) => vec![directory],
             Located::Namespace(directories) => directories,
-            Located::File(_) | Located::Extension => Vec::new(),
+            Located::File(_) | Located::Extension | Located::Bytecode => Vec::new(),
         }
     }
 }

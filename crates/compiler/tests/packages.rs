@@ -268,6 +268,36 @@ fn what_an_installer_leaves_is_not_overlooked() {
 }
 
 #[test]
+fn a_module_with_no_source_does_not_count_as_absent() {
+    let optional = "try: import house_rules\nexcept ImportError: print('absent')";
+    for file in ["house_rules.pyc", "house_rules/__init__.pyc"] {
+        assert!(printed(optional, &[(file, b"")]).contains("installed without its source"));
+    }
+    assert_eq!(printed(optional, &[("__pycache__/house_rules.cpython-311.pyc", b"")]), "absent");
+}
+
+#[test]
+fn a_zip_file_is_searched_as_a_directory_is() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = |name: &str| folder.path().join(name);
+    let mut zip = zip::ZipWriter::new(std::fs::File::create(path("rules.egg")).unwrap());
+    for (name, text) in [
+        ("vat/__init__.py", "from .rates import *"),
+        ("vat/rates.py", "RATE = 19"),
+        ("lib/fees.py", "FEE = 2"),
+    ] {
+        zip.start_file(name, zip::write::SimpleFileOptions::default()).unwrap();
+        std::io::Write::write_all(&mut zip, text.as_bytes()).unwrap();
+    }
+    zip.finish().unwrap();
+    std::fs::write(path("main.py"), "import fees, vat\nprint(vat.RATE + fees.FEE)").unwrap();
+    let sources =
+        Sources::at(path("main.py")).with_import_paths(["rules.egg", "rules.egg/lib"].map(path));
+    assert_eq!(build(&sources, Budget::default()).unwrap().output, "21\n");
+    assert!(sources.looked_at().contains(&path("rules.egg")));
+}
+
+#[test]
 fn a_program_knows_its_hash_without_the_data_that_an_earlier_release_left_out() {
     let link = |package: &[(&str, &str)], is_own: bool| {
         let directory = |files: Vec<(&str, &str)>| {

@@ -32,6 +32,7 @@ from .errors import Invalid, Silent
 from .forks import keep_from_children
 from .nodes import Nodes, Request
 from .route import Route
+from .trees import Archive, Folder
 from .values import BODY_BYTES_MAX, NAME_BYTES_MAX, dump
 
 # A node may take this long to run a program's top level.
@@ -55,6 +56,7 @@ class _Directory:
 
     def __init__(self, path: Path) -> None:
         self.path = path.absolute()
+        self._tree = Archive.at(self.path) or Folder(self.path)
         self._contents: dict[str, str] = {}
         # The path of a directory ends with a slash.
         self._unsent: set[str] = set()
@@ -115,21 +117,12 @@ class _Directory:
 
     def _encode(self, path: str) -> str:
         try:
-            with open(self.path / path, "rb") as file:
-                return base64.b64encode(file.read(FILE_BYTES_MAX)).decode()
+            return base64.b64encode(self._tree.read(path, FILE_BYTES_MAX)).decode()
         except OSError as error:
-            raise Invalid(f"cannot read {self.path / path}: {error.strerror}") from None
+            raise Invalid(f"cannot read {self.path / path}: {error.strerror or error}") from None
 
     def _list(self, prefix: str) -> None:
-        names: list[str] = []
-        with suppress(OSError):
-            names = os.listdir(self.path / prefix)
-        listed = self._listed[prefix] = []
-        for path in (prefix + name for name in sorted(names) if _is_utf_8(name)):
-            if os.path.isdir(self.path / path):
-                listed.append(f"{path}/")
-            elif os.path.isfile(self.path / path):
-                listed.append(path)
+        listed = self._listed[prefix] = list(filter(_is_utf_8, self._tree.paths_in(prefix)))
         self._unsent.update(listed)
         if prefix and not listed:
             # A node knows of a directory only by a path in it, and ships nothing of this name.
@@ -155,7 +148,7 @@ def _installed() -> list[Path]:
             with suppress(OSError, ValueError):
                 lines = map(str.rstrip, file.read_text("utf-8").split("\n"))
                 directories += [packages / line for line in lines if line]
-    return list(filter(os.path.isdir, dict.fromkeys(directories)))
+    return [each for each in dict.fromkeys(directories) if os.path.isdir(each) or Archive.at(each)]
 
 
 class Program:
