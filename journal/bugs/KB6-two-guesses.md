@@ -9,8 +9,9 @@
 **The fix.** The literal stays only if all that its module does with it is to make the pattern of a function of `re`. Elsewhere it is `Unsupported`.
 The first attempt refused the statement, and the survey of packages showed that `pygments.unistring` could then not be imported. So a global that is only assigned such a literal is left unbound, and it is reading it that is `Unsupported`.
 
-**The NaN is still open.** Nothing was built. A mark on the value would be lost in `x + 1`, so a message must carry the sender's mark, and that changes the format of messages. Refusing to send any NaN from such an agent would stop stored programs that never pack one.
+**The NaN.** A mark on the value would be lost in `x + 1`, so a parcel that has a NaN passes its sender's mark on (`number/nan_payloads.rs`). That needs no new format: the mark is a last object to which nothing refers, and which older nodes ignore.
+So until the upgrade is final, and in stored programs, the payload can still be dropped.
 
-**The test.** `a_range_of_surrogates_is_only_for_re` in `compiler/tests/packages.rs`. `known_issue_another_agent_does_not_drop_the_payload_of_a_nan` in `conformance/tests/agents/corners.rs` is expected to fail.
+**The test.** `a_range_of_surrogates_is_only_for_re` in `compiler/tests/packages.rs`, and `conformance/tests/agents/corners.rs`.
 
 **What it cost.** A package that keeps such a pattern in one module and compiles it in another is `Unsupported`, as the lexers of `pygments` that use `allexcept` are.

@@ -16,6 +16,8 @@ use waypoint_machine::{Budget, Machine, Output, Stop};
 /// Globals of the prelude that Rust names, and that some release lacks. List one here only once Rust
 /// does without it for a program whose prelude has none.
 const OPTIONAL_PRELUDE_NAMES: &[&str] = &[
+    "_LOST_PAYLOAD",
+    "_names_made_plain",
     "_Cancelled",
     "_Lent",
     "_MARKS_EVERY_CLEANUP",

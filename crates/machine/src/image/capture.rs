@@ -59,6 +59,9 @@ impl Machine {
         if !parts.is_empty() {
             encoder = trace(parts)?;
         }
+        if let Some(mark) = self.heap.mark_for_nans_among(encoder.numbering.queue()) {
+            encoder.numbering.number(mark);
+        }
         let reached = self.finish_parcel(&mut encoder, &[])?;
         self.heap.charge(encoder.changed.get().map_or(0, |changed| changed.len()))?;
         self.finish_capture(encoder, reached, &HashSet::default())
@@ -116,7 +119,9 @@ impl Machine {
     /// A copy of the value in a parcel, paid for in memory and fuel, and the objects that it consists of.
     pub(crate) fn unpack_objects(&mut self, parcel: &Bytes) -> Result<(Value, Vec<Id>)> {
         match self.unpack_with(parcel, |roots| roots.value())? {
-            (value, changes, ids) if changes.is_empty() => Ok((value, ids)),
+            (value, changes, ids) if changes.is_empty() => {
+                self.heap.take_mark_for_nans(&ids).map(|()| (value, ids))
+            }
             _ => Err(fault("a message holds module state")),
         }
     }

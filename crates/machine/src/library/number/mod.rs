@@ -15,6 +15,7 @@ mod format;
 mod int;
 mod int_methods;
 pub mod math;
+pub mod nan_payloads;
 pub mod packed;
 mod parse;
 pub mod spec;

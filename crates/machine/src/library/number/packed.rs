@@ -6,10 +6,10 @@ use num_traits::ToPrimitive;
 use smallvec::SmallVec;
 
 use super::Int;
-use crate::error::{Result, unsupported};
+use super::nan_payloads::{float_to_pack, unpacked_float};
+use crate::error::Result;
 use crate::heap::Heap;
 use crate::machine::Machine;
-use crate::program::ModuleId;
 use crate::value::Value;
 
 /// How one item is stored. Its *bits* are its bytes as one unsigned number.
@@ -97,28 +97,4 @@ impl Packing {
             }
         })
     }
-}
-
-/// The slot of the prelude's `_has_lost_a_payload`. A program of an earlier release has none, and packs any NaN.
-fn lost_payload(heap: &Heap) -> Option<u32> {
-    heap.program().module(ModuleId::PRELUDE).globals.get("_has_lost_a_payload").copied()
-}
-
-fn unpacked_float(heap: &mut Heap, number: f64, is_plain_nan: bool) -> Result<Value> {
-    if number.is_nan()
-        && !is_plain_nan
-        && let Some(slot) = lost_payload(heap)
-    {
-        *heap.global_mut(slot)? = Value::TRUE;
-    }
-    heap.new_float(number)
-}
-
-/// Only packing can show a NaN's payload, so a program may read such NaNs freely until then. May ask.
-pub fn float_to_pack(machine: &mut Machine, value: Value) -> Result<f64> {
-    let (number, heap) = (machine.real(value)?, &machine.heap);
-    if number.is_nan() && lost_payload(heap).is_some_and(|it| heap.global(it) == Value::TRUE) {
-        return Err(unsupported("packing a NaN after unpacking one that had a payload"));
-    }
-    Ok(number)
 }
