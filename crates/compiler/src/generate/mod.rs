@@ -180,6 +180,10 @@ impl<'a> Generator<'a, '_> {
             }
             _ => {
                 self.begin_annotations();
+                if let Some(doc) = definition::docstring(body) {
+                    self.push(Constant::Str(doc));
+                    self.store("__doc__");
+                }
                 self.body(body);
             }
         }

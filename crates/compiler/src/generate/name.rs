@@ -169,6 +169,12 @@ impl Generator<'_, '_> {
         let is_local = self.frame.scope == scope::MODULE && !self.scopes.declares_global(name);
         let mapping = if is_local { scope::LOCALS } else { scope::GLOBALS };
         match op {
+            Op::LoadGlobal(_) if !is_local && self.scope().kind != ScopeKind::Class => {
+                self.builtin("_load_global");
+                self.load_mapping(scope::GLOBALS);
+                self.push_str(name);
+                self.emit(Op::Call(2));
+            }
             Op::LoadGlobal(_) => {
                 self.builtin("_load_name");
                 self.load_mapping(scope::GLOBALS);

@@ -12,6 +12,28 @@ class _Compiled:
         self._function, self.co_filename = function, filename
 
 
+class _Scope:
+    """The globals of such code, and the builtins that it has begun with."""
+
+    def __init__(self, globals: dict) -> None:
+        self.globals, self.builtins = globals, _builtins_among(globals, _Scope)
+        # CPython calls a subclass's methods only where a function reads a global.
+        self.kind = _Globals if _class_of(globals) is _Globals else dict
+
+    def __setitem__(self, name: str, value: object) -> None:
+        self.kind.__setitem__(self.globals, name, value)
+
+    def __delitem__(self, name: str) -> None:
+        self.kind.__delitem__(self.globals, name)
+
+
+def _builtins_among(globals: dict, default: object) -> object:
+    """The class `_Scope` stands for the usual ones."""
+    builtins = (_Globals if _class_of(globals) is _Globals else dict).get(globals, "__builtins__", default)
+    is_usual = (builtins._module if _class_of(builtins) is _Globals else builtins) is _find_module("builtins")
+    return _Scope if is_usual else builtins
+
+
 def compile(source, filename, mode, flags=0, dont_inherit=False, optimize=-1):
     if isinstance(source, (bytes, bytearray)):
         source = source.decode("utf-8-sig") if b"coding" not in b"".join(source.split(b"\n", 2)[:2]) else None
@@ -56,14 +78,14 @@ def _evaluate(mode, code, globals, locals):
             unkept = set(locals)
     elif not isinstance(globals, dict):
         raise TypeError("globals must be a dict")
-    elif type(globals) is not _Globals and "__builtins__" not in globals:
-        globals["__builtins__"] = _builtins_dict()
+    elif type(globals) is not _Globals and not dict.__contains__(globals, "__builtins__"):
+        dict.__setitem__(globals, "__builtins__", _builtins_dict())
     if _class_of(code) is not _Compiled:
         if not isinstance(code, (str, bytes, bytearray)):
             raise TypeError(f"{mode}() arg 1 must be a string, bytes or code object")
         code = compile(code.lstrip(" \t" if isinstance(code, str) else b" \t") if mode == "eval" else code, "<string>", mode)
     try:
-        return code._function(globals, globals if locals is None else locals)
+        return code._function(_Scope(globals), globals if locals is None else locals)
     finally:
         if unkept is not None and not unkept.issuperset(locals):
             _unsupported(f"making a local variable by `{mode}` in a comprehension, or under another name,")
@@ -103,7 +125,7 @@ def _enter_trial(module: str, local_names: str) -> None:
 
 
 def _run_trial(name: str) -> None:
-    _top_level(_find_or_request(name))(_trial, _trial)
+    _top_level(_find_or_request(name))(_Scope(_trial), _trial)
 
 
 def _local_names():
@@ -115,45 +137,51 @@ def locals():
     return _local_names()
 
 
-def _load_name(globals, locals, name):
+def _load_name(scope, locals, name):
+    """For a top level, or with no `locals` for the body of a class."""
     if locals is not None:
         try:
             return locals[name]
         except KeyError:
             pass
-    if name in globals:
-        return globals[name]
-    value = _builtin_in(globals, name)
+    if (value := scope.kind.get(scope.globals, name, _EXHAUSTED)) is _EXHAUSTED:
+        value = _builtin_in(scope, name)
     return _name_error(name) if value is _EXHAUSTED else value
 
 
-def _has_usual_builtins(globals: dict) -> bool:
-    if "__builtins__" not in globals:
-        return True
-    builtins = globals["__builtins__"]
-    return (builtins._module if _class_of(builtins) is _Globals else builtins) is _find_module("builtins")
+def _load_global(scope: _Scope, name: str) -> object:
+    if _class_of(globals := scope.globals) is not scope.kind:
+        try:
+            return globals[name]
+        except KeyError:
+            pass
+    elif name in globals:
+        return globals[name]
+    value = _builtin_in(scope, name)
+    return _name_error(name) if value is _EXHAUSTED else value
 
 
-def _builtin_in(globals: dict, name: str) -> object:
-    if _has_usual_builtins(globals):
+def _builtin_in(scope: _Scope, name: str) -> object:
+    if (builtins := scope.builtins) is _Scope:
         return "builtins" if name == "__name__" else getattr(_find_module("builtins"), name, _EXHAUSTED)
-    builtins = globals["__builtins__"]
     try:
         return (vars(builtins) if isinstance(builtins, _class_of(_main_module())) else builtins)[name]
     except KeyError:
         return _EXHAUSTED
 
 
-def _check_builtin(globals: dict, name: str) -> None:
+def _check_builtin(scope: _Scope, name: str) -> None:
     """For `import` and `class`, which CPython carries out by the builtins that `exec` was given."""
-    if _has_usual_builtins(globals):
+    if scope.builtins is _Scope:
         return
-    if (found := _builtin_in(globals, name)) is _EXHAUSTED:
+    if (found := _builtin_in(scope, name)) is _EXHAUSTED:
         raise (ImportError if name == "__import__" else NameError)(f"{name} not found")
     if found is not (__import__ if name == "__import__" else _build_class):
         _unsupported(f"replacing `{name}`")
 
 
-def _in_module(function, globals):
-    function.__module__ = globals.get("__name__")
+def _in_module(function, scope):
+    if _builtins_among(scope.globals, scope.builtins) is not scope.builtins:
+        _unsupported("making a function after its `__builtins__` has been replaced")
+    function.__module__ = scope.kind.get(scope.globals, "__name__")
     return function
