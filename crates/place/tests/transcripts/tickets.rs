@@ -339,3 +339,14 @@ def main():
 ";
     assert_eq!(run(source), json!(1200));
 }
+
+#[test]
+fn an_inner_agent_does_not_change_the_node_of_its_callers_uuids() {
+    let source = "
+from uuid import getnode
+def main():
+    before = getnode()
+    return [agent(getnode).join() == before, getnode() == before]
+";
+    assert_eq!(run(source), json!([false, true]));
+}
