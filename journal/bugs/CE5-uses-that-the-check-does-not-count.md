@@ -26,7 +26,7 @@ The others are exempted by `BOOKKEEPERS`, `CONSUMERS`, `is_only_shown`, and the 
 - A `print` counts if the program names `stdout`, and the message of a `raise` unless the error surely ends the agent.
 - An enum's members and a dataclass's fields and options are compared between releases too.
 
-A logger's handlers and filters are still not compared, nor is a registration between two classes of the library.
+[DB3](DB3-differences-that-are-not-compared.md) added a logger's handlers and filters, and a registration between two classes of the library.
 
 **Test.** `hidden_uses:getter-of-a-top-level` in `tests/cases/`. `constants.rs` in the migration tests has one for each, but for a class's `__dict__` and the changes between releases.
 

@@ -15,6 +15,8 @@ So does a member that only one version has, if another of the program's objects 
 If the program can run `hasattr`, `dir` or the `format` of anything but a literal, every member that is no plain method counts as many.
 
 **Cost.** More harmless corrections need `--keep-values`, such as a class's constant in a program that calls `hasattr`.
-The readers are still a list. A function of the library that is given a computed name, such as `inspect.getattr_static`, is not on it. Closing that needs an analysis of where instances go.
+
+**The library is no longer a list of readers.** `inspect.getattr_static` or `pickle.loads`, given a computed name, still found a changed member or global unseen. Now every module of the library may find anything unless it is known to be plain (`reflection.rs`).
+We chose the plain ones from a scan of the library's source for lookups by a name that is no constant. So a launch that may have used `inspect`, `pickle` or `argparse` needs `--keep-values` for most corrections.
 
 **Test.** `unnamed_uses:positional-pattern`, `method-of-a-protocol` and `joined-template` in `tests/cases/`. `migration/unnamed.rs` in the conformance suite has more forms.

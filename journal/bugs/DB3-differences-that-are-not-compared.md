@@ -19,6 +19,12 @@ Release 0.4 takes all four too, as did the code before the fix of [CE5](CE5-uses
 An object that has become two, or two that have become one, differ whatever they hold (`shared_otherwise`).
 The seed was missed because the walk of the library's state compared only the parts of an object, and a `bytearray` has none. It now compares what such an object holds itself.
 
-**Cost.** A changed setting of `logging` needs `--keep-values` even if the program never reads its log. An entry that only one version has in another module's table is still no difference, since imports add those.
+**Cost.** A changed setting of `logging` needs `--keep-values` even if the program never reads its log.
+
+**Entries that only one version has** in a table of the library, such as a dialect of `csv`, were still no difference. Now they are one, unless they belong to a module of the library that only that version imports.
+So are a logger that only one version has set up, and a registration between two classes of the library. `a_correction_may_import_the_library` shows that a new import stays free.
+
+**A second reader** (a model that did not write the first fix) checked its change to `a_registration_or_a_loggers_level_counts_for_each_use`. It is as strict as before. The programs are the same, and each must still be refused by the rule, and give `false` with `--keep-values`.
+Only the text that the logger's refusal must contain has changed, from "the state of `" to a longer one that names the line. A refusal names a line that reads the value if it knows one, and since loggers are compared whole, it does.
 
 **Test.** `unnamed_uses:level-that-a-handler-sees` and `alias-becomes-a-copy` in `tests/cases/`. `migration/unnamed.rs` in the conformance suite has more forms.

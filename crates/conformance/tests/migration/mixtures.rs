@@ -67,6 +67,51 @@ const WAYS: [(&str, &str, &str); 36] = [
     ),
 ];
 
+/// These go through the library. The seeds from `PLAIN_SEEDS` on draw them too.
+const LIBRARY_WAYS: [(&str, &str, &str); 30] = [
+    ("class C#: k = K", "", "X * inspect.getattr_static(C#, min('kz'))"),
+    ("class C#: k = K", "", "X * operator.attrgetter(min('kz'))(C#)"),
+    ("class C#: k = K", "", "X * int('{0.k}'.format(C#))"),
+    ("class C#: k = K", "", "X * int(string.Formatter().format('.'.join(['{0', 'k}']), C#))"),
+    ("S# = K", "", "X * pickle.loads(f'c{__name__}\\nS#\\n.'.encode())"),
+    ("S# = K", "", "X * sys.modules[__name__].S#"),
+    ("S# = K", "", "X * wait.__globals__['S#']"),
+    ("def f#(k=K): pass", "", "X * f#.__defaults__[0]"),
+    ("def f#(k=K): pass", "", "X * inspect.signature(f#).parameters['k'].default"),
+    ("def f#(): pass\nf#.k = K", "", "X * f#.k"),
+    ("def f#(x: K): pass", "", "X * f#.__annotations__['x']"),
+    ("class E#(enum.IntEnum): A = K", "", "X * E#.A"),
+    ("class E#(enum.Enum): A = K", "", "X * next(iter(E#)).value"),
+    ("N# = collections.namedtuple('N#', 'k', defaults=[K])", "", "X * N#()[0]"),
+    ("S# = collections.defaultdict(lambda: K)", "", "X * S#[None]"),
+    ("S# = collections.ChainMap({}, {'a': K})", "", "X * S#['a']"),
+    ("S# = {K}", "", "X * (2 if 2 in S# else 3)"),
+    ("S# = {K: 0}", "", "X * min(S#)"),
+    ("S# = re.compile('a{K}')", "", "X * S#.match('aaa').end()"),
+    ("S# = itertools.repeat(K)", "", "X * next(S#)"),
+    ("S# = contextvars.ContextVar('s', default=K)", "", "X * S#.get()"),
+    ("S# = contextvars.ContextVar('s')\nS#.set(K)", "", "X * S#.get()"),
+    ("@functools.cache\ndef f#(x): return x * K", "", "f#(X)"),
+    ("@functools.singledispatch\ndef f#(x): pass\nf#.register(int, lambda x: x * K)", "", "f#(X)"),
+    (
+        "@contextlib.contextmanager\ndef g#(): yield K\ndef f#(x):\n    with g#() as k: return x * k",
+        "",
+        "f#(X)",
+    ),
+    ("class C#:\n    @functools.cached_property\n    def p#(self): return K", "", "X * C#().p#"),
+    ("class C#:\n    def __getattr__(self, name): return K", "", "X * C#().anything"),
+    ("csv.register_dialect('d#K')", "", "X * (2 + ('d#3' in csv.list_dialects()))"),
+    (
+        "numbers.Complex.register([0, 0, set, range][K])",
+        "",
+        "X * (2 + issubclass(range, numbers.Complex))",
+    ),
+    ("sys.setrecursionlimit(K000)", "", "X * sys.getrecursionlimit()"),
+];
+const PLAIN_SEEDS: u64 = 120;
+
+/// A program imports those that it uses.
+const MODULES: &str = "collections contextlib contextvars csv enum inspect itertools numbers operator pickle re string sys";
 const PREAMBLE: &str =
     "import dataclasses, decimal, functools, importlib.resources, installed, parts
 def wait(): sleep(0)
@@ -102,8 +147,9 @@ fn program(seed: u64) -> String {
     let (mut sections, mut expressions) = ([""; 4].map(String::from), Vec::new());
     let (rarity, changed) =
         [(u8::MAX, 1), (u8::MAX, 1), (12, 0), (5, 0), (12, 2)][random.usize(..5)];
+    let ways = [&WAYS[..], if seed < PLAIN_SEEDS { &[] } else { &LIBRARY_WAYS }].concat();
     for number in 0..3 {
-        let (top, section, expression) = WAYS[random.usize(..WAYS.len())];
+        let (top, section, expression) = ways[random.usize(..ways.len())];
         let named = |text: &str| text.replace('#', &number.to_string());
         let at = ["", "parts", "installed", "factor"].iter().position(|it| *it == section).unwrap();
         let top = named(top).replace('K', if number < changed { "«2¦3»" } else { "2" });
@@ -113,8 +159,11 @@ fn program(seed: u64) -> String {
     let mut writer = Writer { random, expressions, main: String::new(), loops: 0, rarity };
     writer.block(1);
     let ([top, parts, installed, factor], main) = (sections, writer.main);
+    let is_used = |module: &&str| [&top, &main].iter().any(|it| it.contains(&format!("{module}.")));
+    let imports =
+        String::from_iter(MODULES.split(' ').filter(is_used).map(|it| format!("import {it}\n")));
     format!(
-        "{PREAMBLE}{top}def main():\n    a, b, log = 1, 2, {{}}\n{main}    return [[a, b], *log.values()]\n\
+        "{imports}{PREAMBLE}{top}def main():\n    a, b, log = 1, 2, {{}}\n{main}    return [[a, b], *log.values()]\n\
         # parts.py\n{parts}# installed.py\n{installed}# rules/factor\n{factor}"
     )
 }
@@ -187,7 +236,8 @@ fn is_collected([old, new, got]: [&str; 3]) -> bool {
 #[test]
 fn what_is_taken_without_the_flag_is_never_a_mixture_of_the_two_versions() {
     let (mut as_new, mut as_old, mut collected, mut refused) = (0, 0, 0, 0);
-    for seed in 0..setting("WAYPOINT_MIXTURES", 120) {
+    let first = setting("WAYPOINT_FIRST_MIXTURE", 0);
+    for seed in first..first + setting("WAYPOINT_MIXTURES", 180) {
         let both = program(seed);
         let [old, new] = [0, 1].map(|side| build("job.py", &version(&both, side)));
         let [was, is] = [&old, &new].map(|it| finish(launch(it, "[]")));

@@ -95,3 +95,82 @@ fn it_counts_which_names_share_an_object() {
         assert_refused(&format!("A = [1]\n{second}\ndef unit(): return 100 if A is B else 1"));
     }
 }
+
+#[test]
+fn the_library_may_find_anything_unless_it_is_known_not_to() {
+    let name = "'SCALE'.lower()";
+    for (top, reader) in [
+        ("import inspect", format!("inspect.getattr_static(Till, {name})")),
+        ("from inspect import getattr_static as read", format!("read(Till, {name})")),
+        ("import inspect\nREADERS = [inspect.getattr_static]", format!("READERS[0](Till, {name})")),
+        (
+            "import logging",
+            format!(
+                "int(logging.Formatter(''.join(['{{it.', {name}, '}}']), style='{{').formatMessage(logging.makeLogRecord({{'it': Till}})))"
+            ),
+        ),
+    ] {
+        assert_refused(&format!("class Till: scale = «1¦100»\n{top}\ndef unit(): return {reader}"));
+    }
+    for (top, reader) in [
+        ("import pickle", "pickle.loads(f'c{__name__}\\nSCALE\\n.'.encode())"),
+        ("from importlib import import_module as find", "find(__name__).SCALE"),
+        (
+            "from typing import get_type_hints as hints\ndef f(x: 'list[SCALE]'): pass\nhints(f)",
+            "hints(f)['x'].__args__[0]",
+        ),
+        (
+            "import logging.config",
+            "logging.config.BaseConfigurator({}).resolve(__name__ + '.SCALE')",
+        ),
+    ] {
+        assert_refused(&format!("SCALE = «1¦100»\n{top}\ndef unit(): return {reader}"));
+    }
+    let top = "import inspect, json, statistics\nclass Till: scale = «1¦2»";
+    accepts("2", &program(top, "json.dumps(statistics.mean([1])); sleep(0); return Till.scale"));
+}
+
+#[test]
+fn an_entry_that_only_one_version_gives_the_library_counts() {
+    for (top, question) in [
+        ("import csv\ncsv.register_dialect(«'a'¦'b'»)", "'a' in csv.list_dialects()"),
+        (
+            "import mimetypes\nmimetypes.add_type('a/b', «'.aa'¦'.bb'»)",
+            "mimetypes.guess_type('x.aa')[0]",
+        ),
+        ("import html.entities as e\ne.html5.setdefault(«'amp;'¦'zz;'», 'x')", "'zz;' in e.html5"),
+        ("import html.entities as e\ne.html5.pop(«'zz;'¦'amp;'», 0)", "'amp;' in e.html5"),
+        (
+            "import warnings\nwarnings.filters.extend(«[]¦warnings.filters[:1] or [0]»)",
+            "len(warnings.filters) % 2",
+        ),
+        (
+            "import numbers\nnumbers.Integral.register(«str¦bytes»)",
+            "isinstance('', numbers.Integral)",
+        ),
+        (
+            "import logging\nlogging.getLogger(«'a'¦'b'»).addFilter(lambda it: False)",
+            "logging.getLogger('a').filter(logging.makeLogRecord({}))",
+        ),
+    ] {
+        assert_refused(&format!("{top}\ndef unit(): return 100 if {question} else 1"));
+    }
+}
+
+/// Each import adds entries to the library's tables.
+#[test]
+fn a_correction_may_import_the_library() {
+    let modules = "base64 calendar csv dataclasses datetime decimal difflib email.message enum fractions functools gzip hashlib \
+        html io ipaddress json logging pathlib pickle pprint random re statistics string textwrap typing urllib.parse uuid \
+        warnings xml.etree.ElementTree zoneinfo";
+    let main =
+        "total = 0; for n in 1, 2:;   total += «n¦n * 10»;   n == 2 and sleep(0); return total";
+    for known in [
+        "",
+        "import copy, decimal, json, logging, re, typing",
+        "import codecs, email, enum, random, warnings",
+    ] {
+        let imports = format!("{known}\n«¦import {}»", modules.replace(' ', ", "));
+        accepts("3", &program(&imports, main));
+    }
+}

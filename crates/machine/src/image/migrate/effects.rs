@@ -14,6 +14,7 @@ use super::lookups::Lookups;
 use super::operands::routine_meaning;
 use super::past::Past;
 use super::progress::{function_around, routine_of};
+use super::reflection::Reflection;
 use super::uses;
 use super::{Migration, Programs};
 use crate::bytecode::Constant;
@@ -54,6 +55,7 @@ impl Effects {
 
         let mut unnamed = library_state::differences(&mut differences);
         unnamed.extend(library_state::of_logging(&mut differences));
+        unnamed.extend(found_by_reflection(&mut differences, &whole));
         differences.finish();
         unnamed.extend(link_members(&mut differences, &names, &whole));
         unnamed.extend(library_state::changed_answers(&differences));
@@ -108,6 +110,22 @@ fn link_members(
         }
     }
     unnamed
+}
+
+/// The program's own modules, if it can have the library look into them.
+fn found_by_reflection(differences: &mut Differences, whole: &Past) -> Vec<(NodeId, Unnamed)> {
+    let (programs, old) = (&differences.migration.programs, differences.heaps[0].program());
+    if !matches!(whole, Past::Unknown) || !Reflection::of(old).is_imported_by(old) {
+        return Vec::new();
+    }
+    let own = (0..old.modules.len() as u32).map(ModuleId).filter(|it| old.module(*it).is_own);
+    own.filter_map(|module| {
+        let partner = programs.module(module).map_or(Value::UNBOUND, Value::module);
+        let description = format!("what the library can find in {}", old.module(module).file);
+        let unnamed = Unnamed { holders: vec![Value::module(ModuleId::PRELUDE)], description };
+        Some((differences.node([Value::module(module), partner])?, unnamed))
+    })
+    .collect()
 }
 
 /// The data of packages, and their entry points.

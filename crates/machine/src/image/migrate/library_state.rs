@@ -9,8 +9,9 @@ use super::anatomy::{attribute, has_identity, inherits, is_programs, owner};
 use super::differences::{Differences, Pair};
 use super::effects::Unnamed;
 use super::influence::NodeId;
-use crate::heap::{Heap, Id, Object};
+use crate::heap::{Dict, Heap, Id, Object};
 use crate::program::ModuleId;
+use crate::types::Type;
 use crate::value::{Unpacked, Value};
 
 /// These keep caches, counts of what has been defined, and the means of writing output. [`changed_answers`] and
@@ -18,7 +19,7 @@ use crate::value::{Unpacked, Value};
 const BOOKKEEPERS: [&str; 8] =
     ["_abc", "abc", "enum", "linecache", "logging", "re", "typing", "waypoint"];
 
-/// An entry that only one of the two has is no difference, for each import adds some.
+/// An entry that only one of the two has is a difference too, unless it has come with a module that only that one has.
 pub fn differences(differences: &mut Differences) -> Vec<(NodeId, Unnamed)> {
     let (programs, old) = (&differences.migration.programs, differences.heaps[0].program());
     let of_programs =
@@ -45,7 +46,11 @@ pub fn differences(differences: &mut Differences) -> Vec<(NodeId, Unnamed)> {
                 _ => false,
             };
             match parts(differences, pair) {
-                _ if is.is_unbound() && !is_code || !seen.insert(pair) => {}
+                _ if !seen.insert(pair) => {}
+                _ if !is_code && was.is_unbound() != is.is_unbound() => {
+                    let counts = is_comparable && !comes_with_a_module(differences, pair);
+                    nodes.extend(counts.then_some(differences.scalar))
+                }
                 _ if is_code
                     || of_programs.contains_key(&pair) && is_programs_data(differences, was) =>
                 {
@@ -59,6 +64,58 @@ pub fn differences(differences: &mut Differences) -> Vec<(NodeId, Unnamed)> {
         found.extend(nodes.into_iter().map(|it| (it, state_of(name))));
     }
     found
+}
+
+/// For a pair of which only one is bound.
+fn comes_with_a_module(differences: &Differences, pair: Pair) -> bool {
+    let side = usize::from(pair[0].is_unbound());
+    let (heap, other) = (differences.heaps[side], differences.heaps[1 - side].program());
+    let (program, is_module) =
+        (heap.program(), |it: Value| matches!(it.unpack(), Unpacked::Module(_)));
+    let module = match (pair[side].unpack(), heap.peek(pair[side])) {
+        (Unpacked::Module(_), _) => return true,
+        // A package has no table of further globals until one of its modules is imported.
+        (_, Some(Object::Dict(it))) => {
+            return !it.is_empty() && it.iter().all(|it| is_module(it.1));
+        }
+        (_, Some(Object::Function(it))) => Some(program.routine(it.routine).module),
+        (_, Some(Object::Instance(it))) if it.class.as_type() == Some(Type::Module) => return true,
+        (_, Some(Object::Instance(it))) => it.class.as_object().map(|it| owner(program, it)),
+        (_, Some(Object::Class(_))) => pair[side].as_object().map(|it| owner(program, it)),
+        _ => None,
+    };
+    module.is_some_and(|it| {
+        !is_programs(program, it) && other.module_named(&program.module(it).name).is_none()
+    })
+}
+
+/// The keys and values of two dicts or sets of the library. One that the other lacks is paired with nothing.
+fn entries(differences: &mut Differences, tables: [&Dict; 2]) -> Vec<Pair> {
+    let (mut by_key, mut all) = (HashMap::default(), Vec::new());
+    for (side, table) in tables.into_iter().enumerate() {
+        for (key, value) in table.iter() {
+            let at = *by_key.entry(differences.digests[side].of(key)).or_insert(all.len());
+            all.resize(all.len().max(at + 1), [[Value::UNBOUND; 2]; 2]);
+            (all[at][0][side], all[at][1][side]) = (key, value);
+        }
+    }
+    all.retain(|entry| {
+        let is_in_both = !entry[0].iter().any(|it| it.is_unbound());
+        is_in_both || !entry.iter().any(|it| comes_with_a_module(differences, *it))
+    });
+    all.concat()
+}
+
+/// The same for two lists, by position.
+fn items(differences: &Differences, lists: [&[Value]; 2]) -> Vec<Pair> {
+    let [was, is] = [0, 1].map(|side| {
+        let alone = |item| [0, 1].map(|it| if it == side { item } else { Value::UNBOUND });
+        Vec::from_iter(
+            lists[side].iter().filter(|it| !comes_with_a_module(differences, alone(**it))),
+        )
+    });
+    let at = |at: usize| [&was, &is].map(|all| all.get(at).map_or(Value::UNBOUND, |it| **it));
+    (0..was.len().max(is.len())).map(at).collect()
 }
 
 fn state_of(module: &str) -> Unnamed {
@@ -87,7 +144,30 @@ pub fn of_logging(differences: &mut Differences) -> Vec<(NodeId, Unnamed)> {
     for (name, was) in loggers(heaps, 0) {
         pairs.extend(now.get(&name).into_iter().flatten().map(|is| [was, *is]));
     }
-    pairs.into_iter().filter_map(|it| Some((differences.node(it)?, state_of("logging")))).collect()
+    let is_any_alone = has_logger_of_its_own(heaps, 0) || has_logger_of_its_own(heaps, 1);
+    let alone = is_any_alone.then_some(differences.scalar);
+    let nodes = pairs.into_iter().filter_map(|it| differences.node(it)).chain(alone);
+    nodes.map(|it| (it, state_of("logging"))).collect()
+}
+
+/// Whether this version has set up a logger that the other lacks. One that is named after a module of its own logs only for that.
+fn has_logger_of_its_own(heaps: [&Heap; 2], side: usize) -> bool {
+    let (heap, others) = (heaps[side], HashSet::from_iter(loggers(heaps, 1 - side).map(|it| it.0)));
+    let is_of_its_module = |name: &str| {
+        [0, 1].map(|it| heaps[it].program().module_named(name).is_some()) == [side == 0, side == 1]
+    };
+    loggers(heaps, side).any(|(name, logger)| {
+        let has_any = |field| {
+            attribute(heap, logger, field)
+                .is_some_and(|it| heap.items(it).is_ok_and(|it| !it.is_empty()))
+        };
+        let is = |field, value| attribute(heap, logger, field) == Some(value);
+        let is_set_up = has_any("handlers")
+            || has_any("filters")
+            || !is("propagate", Value::TRUE)
+            || !is("disabled", Value::FALSE);
+        is_set_up && !others.contains(&name) && !is_of_its_module(&name)
+    })
 }
 
 /// What the [`BOOKKEEPERS`] can tell a program: which classes count as which, and the levels of loggers.
@@ -97,11 +177,13 @@ pub fn changed_answers(differences: &Differences) -> Vec<(NodeId, Unnamed)> {
         .map(|heap| HashSet::from_iter(frozen(heap).filter_map(|it| heap.class_name(it).ok())));
     let one_sided = HashSet::from_iter(old_classes.symmetric_difference(&new_classes).copied());
     let [was, is] = heaps.map(|heap| {
-        let mut all = registrations(heap);
+        let mut all = registrations(heap, differences.is_one_release);
         all.retain(|names| !names.iter().any(|it| one_sided.contains(it)));
         all
     });
-    let changed = [("abc", was != is), ("logging", levels(heaps, 0) != levels(heaps, 1))];
+    let has_logged = heaps[0].program().module_named("logging").is_some();
+    let changed =
+        [("abc", was != is), ("logging", has_logged && levels(heaps, 0) != levels(heaps, 1))];
     changed.into_iter().filter(|it| it.1).map(|it| (differences.scalar, state_of(it.0))).collect()
 }
 
@@ -109,8 +191,8 @@ fn frozen(heap: &Heap) -> impl Iterator<Item = Value> {
     (0..heap.program().objects.len()).map(|index| Value::object(Id::frozen(index)))
 }
 
-/// Each abstract class and a class that is registered with it, if either is the program's.
-fn registrations(heap: &Heap) -> Vec<[&str; 2]> {
+/// Each abstract class and a class that is registered with it. Between releases, either must be the program's.
+fn registrations(heap: &Heap, is_one_release: bool) -> Vec<[&str; 2]> {
     let program = heap.program();
     let is_own =
         |class: Value| class.as_object().is_some_and(|it| is_programs(program, owner(program, it)));
@@ -121,7 +203,7 @@ fn registrations(heap: &Heap) -> Vec<[&str; 2]> {
     };
     let pairs = frozen(heap)
         .flat_map(|base| registry(base).unwrap_or_default().iter().map(move |it| [base, *it]))
-        .filter(|it| it.iter().copied().any(is_own));
+        .filter(|it| is_one_release || it.iter().copied().any(is_own));
     let mut all = Vec::from_iter(pairs.map(|it| it.map(|it| heap.class_name(it).unwrap_or("?"))));
     all.sort_unstable();
     all
@@ -184,14 +266,13 @@ fn parts(differences: &mut Differences, pair @ [was, _]: Pair) -> Option<Vec<Pai
         | Object::ClassMethod(_)
         | Object::Property { .. } => Some(differences.contents([one, other]).0),
         _ if !has_identity(heap, was.as_object()?) => None,
-        Object::List(_) => {
-            Some(differences.contents([one, other])).map(|it| if it.1 { it.0 } else { Vec::new() })
+        Object::List(was) if let Object::List(is) = other => Some(items(differences, [was, is])),
+        Object::Dict(was) | Object::Set(was) if let Object::Dict(is) | Object::Set(is) = other => {
+            Some(entries(differences, [was, is]))
         }
-        Object::Dict(_)
-        | Object::Set(_)
-        | Object::Instance(_)
-        | Object::Function(_)
-        | Object::Generator(_) => Some(differences.contents([one, other]).0),
+        Object::Instance(_) | Object::Function(_) | Object::Generator(_) => {
+            Some(differences.contents([one, other]).0)
+        }
         _ => Some(differences.contents([one, other])).filter(|it| it.1).map(|it| it.0),
     }
 }

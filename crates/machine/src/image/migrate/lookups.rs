@@ -17,13 +17,13 @@ use crate::program::{ModuleId, Program};
 use crate::value::Value;
 
 /// These take the names of members as text. They read a member or see that it is there, but call no method.
-const READERS_OF_MEMBERS: [&str; 6] =
-    ["dir", "format", "format_map", "get_field", "hasattr", "vformat"];
+const READERS_OF_MEMBERS: [&str; 7] =
+    ["Formatter", "dir", "format", "format_map", "get_field", "hasattr", "vformat"];
 
 pub struct Lookups {
     can_find_any: bool,
     can_read_any: bool,
-    /// Those in the library's code, and in the program's tuples and lists, such as `__match_args__`.
+    /// Those in the library's code, and in any tuple or list, such as `__match_args__`.
     listed: HashSet<String>,
     /// The program's objects that hold each text, as a protocol does the names that it asks for.
     holders: HashMap<String, Vec<Id>>,
@@ -36,12 +36,13 @@ impl Lookups {
         let mut holders = HashMap::<_, Vec<_>>::default();
         for (index, object) in program.objects.iter().enumerate() {
             let id = Id::frozen(index);
-            if is_programs(program, owner(program, id)) && whole.may_have_reached(Value::object(id))
-            {
+            let is_own = is_programs(program, owner(program, id));
+            let is_list = matches!(object, Object::Tuple(_) | Object::List(_));
+            if (is_own || is_list) && whole.may_have_reached(Value::object(id)) {
                 object.for_each_value(|part| {
                     let Ok(text) = heap.str(&part) else { return };
                     let text = text.to_owned();
-                    if matches!(object, Object::Tuple(_) | Object::List(_)) {
+                    if is_list {
                         listed.insert(text.clone());
                     }
                     holders.entry(text).or_default().push(id);

@@ -7,7 +7,7 @@
 //! - `edits` lists the statements that differ, `past` says what an agent may have run, and `rule` judges the one by the other,
 //!   with the help of `progress` and `stored_keys`.
 //! - `effects` counts the ways in which the old code meets a difference, in an `influence` graph of `differences`, `uses` and
-//!   the `library_state`. `failures` says which errors no agent gets past, and `lookups` which members need no name.
+//!   the `library_state`. `failures` says which errors no agent gets past, and `lookups` and `reflection` what needs no name.
 //! - `routines` pairs the two programs' code. `candidates` and `counterparts` pair their frozen objects, with the help of
 //!   `anatomy`, `digests` and `growth`. `names` finds the definitions that have changed, and `replacements` and `partials`
 //!   the code that something else stands in for.
@@ -39,6 +39,7 @@ mod partials;
 mod past;
 mod position;
 mod progress;
+mod reflection;
 mod replacements;
 mod routines;
 mod rule;

@@ -16,6 +16,7 @@ use super::operands::looked_up;
 use super::operands::reachable;
 use super::operands::successors;
 use super::position::Outline;
+use super::reflection::Reflection;
 use super::replacements::Route;
 use super::variables::first_captured;
 use crate::bytecode::{Constant, Op};
@@ -26,8 +27,15 @@ use crate::types::Type;
 use crate::value::{Unpacked, Value};
 
 /// With one of these, code can find any function of the program.
-pub const FINDERS_OF_CODE: [&str; 6] =
-    ["__subclasses__", "__globals__", "f_globals", "modules", "import_module", "__import__"];
+pub const FINDERS_OF_CODE: [&str; 7] = [
+    "__subclasses__",
+    "__globals__",
+    "f_globals",
+    "modules",
+    "import_module",
+    "__import__",
+    "get_type_hints",
+];
 /// With one of these, it can find a method without naming it.
 pub const FINDERS_OF_METHODS: [&str; 8] = [
     "getattr",
@@ -191,6 +199,7 @@ impl Loop {
 struct Search<'a> {
     program: &'a Program,
     heap: &'a Heap,
+    reflection: Reflection<'a>,
     ops: BTreeMap<RoutineId, Vec<bool>>,
     globals: HashSet<u32>,
     reached: HashSet<Value>,
@@ -209,6 +218,7 @@ impl<'a> Search<'a> {
         Search {
             program: heap.program(),
             heap,
+            reflection: Reflection::of(heap.program()),
             ops,
             globals,
             reached,
@@ -269,7 +279,7 @@ impl<'a> Search<'a> {
 
     fn add(&mut self, routine: RoutineId, has_run: impl Fn(usize) -> bool) {
         let (program, code) = (self.program, &self.program.routine(routine).code);
-        let known = self.ops.entry(routine).or_insert_with(|| vec![false; code.ops.len()]);
+        let mut known = self.ops.remove(&routine).unwrap_or_else(|| vec![false; code.ops.len()]);
         for (pc, op) in code.ops.iter().enumerate().filter(|it| has_run(it.0)) {
             match looked_up(program, code, *op) {
                 Some("open") => self.reached.extend(program.builtin("open")),
@@ -290,8 +300,7 @@ impl<'a> Search<'a> {
                     self.globals.insert(slot);
                     self.names.insert(name);
                     self.values.push(program.globals[slot as usize]);
-                    let is_finder = finds_members(self.heap, program.globals[slot as usize]);
-                    self.names.extend(is_finder.then_some("getattr"));
+                    self.note_if_finder(module, program.globals[slot as usize]);
                     self.values.extend((name == "globals").then(|| Value::module(module)));
                 }
                 Op::MakeFunction(made) => self.routines.push(RoutineId(made)),
@@ -299,6 +308,9 @@ impl<'a> Search<'a> {
                     if let Constant::Str(name) = &code.constants[at as usize] =>
                 {
                     self.names.insert(name);
+                    if self.reflection.is_named_by(name) {
+                        self.note_reflection(program.routine(routine).module);
+                    }
                     // An `import` names its module by a string.
                     let module = program.module_named(name).filter(|_| matches!(op, Op::Const(_)));
                     self.values.extend(module.map(Value::module))
@@ -306,6 +318,7 @@ impl<'a> Search<'a> {
                 _ => self.names.extend(looked_up(program, code, *op)),
             }
         }
+        self.ops.insert(routine, known);
     }
 
     fn finish(mut self) -> Past {
@@ -377,9 +390,22 @@ impl<'a> Search<'a> {
         if is_programs(self.program, holder) || !is_own_module {
             self.values.push(value);
         }
-        if is_programs(self.program, holder) && finds_members(self.heap, value) {
-            self.names.insert("getattr");
+        if is_programs(self.program, holder) {
+            self.note_if_finder(holder, value);
         }
+    }
+
+    /// For a value that this module's code has.
+    fn note_if_finder(&mut self, module: ModuleId, value: Value) {
+        if self.reflection.includes(self.heap, value) {
+            self.note_reflection(module);
+        }
+        self.names.extend(finds_members(self.heap, value).then_some("getattr"));
+    }
+
+    /// A package knows none of the program's modules, but may be given its classes.
+    fn note_reflection(&mut self, user: ModuleId) {
+        self.names.insert(if self.program.module(user).is_own { "__import__" } else { "getattr" });
     }
 
     /// A base in the library may compute the names of the methods that it calls.
@@ -418,10 +444,13 @@ impl<'a> Search<'a> {
                 }
             }
         }
-        for (_, value, slot) in self.methods.extract_if(.., |it| !unnamed.contains(&it.0)) {
+        let named = Vec::from_iter(self.methods.extract_if(.., |it| !unnamed.contains(&it.0)));
+        for (_, value, slot) in named {
             self.values.push(value);
             self.globals.extend(slot);
-            self.names.extend(finds_members(self.heap, value).then_some("getattr"));
+            let holder = slot.map(|it| program.owner_of_global(it).0);
+            let holder = holder.or(value.as_object().map(|it| owner(program, it)));
+            self.note_if_finder(holder.unwrap_or(program.main), value);
         }
         !self.values.is_empty()
     }
