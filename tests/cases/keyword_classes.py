@@ -6,7 +6,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
 
-from harness import main, require, wait_until
+from harness import binary, main, require, wait_until
 from releases import release_0_4, running, unfinalized
 from stage import Stage, run_cases
 
@@ -33,6 +33,15 @@ def main(is_enum):
     made = settings(**{Field.RATE if is_enum else "rate": 5})
     return {name: value for name, value in vars(made).items() if name[0] != "_"}
 """
+BUILT = """
+ROW = SimpleNamespace(**{Field.RATE: 5})
+
+def main(is_enum):
+    before = getattr(ROW, "rate", 0)
+    vars(ROW)["other"] = 1
+    travel("depot-1")
+    return [before, getattr(ROW, "rate", 0)]
+"""
 
 
 def gives(stage, source, is_enum, expected):
@@ -44,15 +53,14 @@ def gives(stage, source, is_enum, expected):
     return story
 
 
-def attribute_survives_a_hop(is_enum=True, left=("n1",)):
-    """Release 0.4 builds the program."""
-    with unfinalized(3, 2, left) as stage, running(release_0_4()):
+def attribute_survives_a_hop(is_enum=True, left=("n1",), builder=release_0_4, source=HOPS):
+    with unfinalized(3, 2, left) as stage, running(builder()):
         wait_until(
             lambda: [it["leader"] for it in stage.status()["places"]] == ["n0", "n1"],
             "n0 leads depot-0, and n1 depot-1",
             90,
         )
-        return gives(stage, HOPS, is_enum, [5, 5])
+        return gives(stage, source, is_enum, [5, 5])
 
 
 def class_can_be_listed(is_enum=True):
@@ -62,6 +70,8 @@ def class_can_be_listed(is_enum=True):
 
 CASES = {
     "hop-to-an-older-node": attribute_survives_a_hop,
+    "new-program-hops-to-an-older-node": lambda: attribute_survives_a_hop(builder=binary),
+    "top-level-instance-at-an-older-node": lambda: attribute_survives_a_hop(builder=binary, source=BUILT),
     "hop-with-a-plain-key": lambda: attribute_survives_a_hop(is_enum=False),
     "hop-among-older-nodes": lambda: attribute_survives_a_hop(left=("n0", "n1", "n2")),
     "hop-among-newer-nodes": lambda: attribute_survives_a_hop(left=()),

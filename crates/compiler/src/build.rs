@@ -574,7 +574,8 @@ impl Builder {
         {
             self.must_call(loader, "_forget_classes", &[])?;
         }
-        self.note_installed(loader)
+        self.note_installed(loader)?;
+        Ok(self.machine.make_attribute_names_plain()?)
     }
 
     /// An agent cannot look into a directory that it adds to `sys.path`. So the build looks for each module that

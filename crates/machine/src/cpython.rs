@@ -7,7 +7,7 @@ use foldhash::HashSet;
 use crate::types::Type;
 
 /// A line for each class: its name, then what `dir` lists for it and not for its base. Then a
-/// line for each module: `import`, its name, and what `dir` lists for it.
+/// line for each module: `import`, its name, and what `vars` lists for it.
 const MEMBERS: &str = include_str!("cpython_members.txt");
 
 fn lines() -> impl Iterator<Item = (&'static str, &'static str)> {
@@ -37,7 +37,7 @@ pub fn new_members(class: Type) -> &'static str {
     lines().find(|(name, _)| *name == class.name()).map_or("", |(_, names)| names)
 }
 
-/// What `dir` lists for a module, separated by spaces. It is empty for one that is not in the table.
+/// What `vars` lists for a module, separated by spaces. It is empty for one that is not in the table.
 pub fn members_of_module(module: &str) -> &'static str {
     lines().find(|it| it.0.strip_prefix("import ") == Some(module)).map_or("", |(_, names)| names)
 }

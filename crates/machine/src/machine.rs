@@ -46,6 +46,7 @@ pub struct Machine {
     pub(crate) plan_step: Option<crate::agent::PlanStep>,
     pub(crate) pages: Option<Box<crate::agent::Pages>>,
     pub(crate) hosts_word: crate::agent::HostsWord,
+    pub(crate) may_meet_older_nodes: bool,
 }
 
 /// What the machine has produced for a reader. The host takes it away at each stop.
@@ -93,6 +94,7 @@ impl Machine {
             plan_step: None,
             pages: None,
             hosts_word: Default::default(),
+            may_meet_older_nodes: false,
         }
     }
 

@@ -56,6 +56,8 @@ pub struct Program {
     pub(crate) unmarked_cleanups: OnceLock<Box<[crate::agent::CleanupLines]>>,
     /// Likewise, the functions that only its cleanups lead to.
     pub(crate) only_for_cleanups: OnceLock<std::collections::BTreeSet<RoutineId>>,
+    /// The first agent that asks for a `__dict__` lists them.
+    pub(crate) names_made_plain: OnceLock<crate::interpreter::NamesByTable>,
     /// Whether any generator of the program's has [`Code::cleanups`].
     pub(crate) has_cleanups: bool,
     /// Whether its own code, or a package's, can get a `memoryview`.
@@ -117,6 +119,7 @@ pub struct Routine {
     pub keywords: Box<[Value]>,
     pub shortcut: Option<Shortcut>,
     is_builtin: bool,
+    binds: bool,
 }
 
 impl Routine {
@@ -186,9 +189,14 @@ impl Program {
         self.global(ModuleId::PRELUDE, "_time_stands_still").is_none()
     }
 
-    /// Whether it was built after release 0.4, whose `now()` stood still within a step.
+    /// In release 0.4, `now()` stood still within a step.
     pub fn has_distinct_readings(&self) -> bool {
-        self.global(ModuleId::PRELUDE, "_readings_differ").is_some()
+        self.is_built_after_0_4()
+    }
+
+    /// It can tell as soon as the prelude's code has been added.
+    pub(crate) fn is_built_after_0_4(&self) -> bool {
+        self.modules.first().is_some_and(|it| it.globals.contains_key("_readings_differ"))
     }
 
     /// The module that has a global slot, and the global's name. The slot must exist.
@@ -248,10 +256,16 @@ impl Program {
         from_prelude.or_else(|| library::builtin(name).filter(|_| library::is_builtin(name, false)))
     }
 
-    /// Whether this is the code of a function that is a builtin in CPython, and so does not bind as a method.
+    /// Whether this is the code of a function that is a builtin in CPython, and shows as one.
     #[inline(always)]
     pub(crate) fn is_builtin_routine(&self, id: RoutineId) -> bool {
         self.routine(id).is_builtin
+    }
+
+    /// Whether a function with this code takes the instance on which it is found. CPython's builtins do not.
+    #[inline(always)]
+    pub(crate) fn binds_as_method(&self, id: RoutineId) -> bool {
+        self.routine(id).binds
     }
 
     /// Adds a unit's code. It adds no globals' values.
@@ -307,6 +321,9 @@ impl Program {
                         && crate::library::is_builtin_in_cpython(&unit.name, &code.qualified_name)
                 }
             };
+            let never_binds = unit.origin != Origin::Program
+                && library::never_binds(&unit.name, &code.qualified_name)
+                && self.is_built_after_0_4();
             let Parameters { positional_only, positional, keyword_only, .. } = code.parameters;
             let keywords = (0..positional + keyword_only).zip(&code.locals).map(|(at, name)| {
                 Value::short_str(name).filter(|_| at >= positional_only).unwrap_or(Value::UNBOUND)
@@ -325,6 +342,7 @@ impl Program {
                 returns_slowly: false,
                 plain_arity,
                 is_builtin,
+                binds: !is_builtin && !never_binds,
             });
         }
         if self.names_views {

@@ -1,7 +1,10 @@
 # What each random program of shapes.rs begins with.
 
+import collections
+import dataclasses
 import functools
 import operator  # noqa: F401
+import os  # noqa: F401
 
 notes = 0
 
@@ -11,7 +14,7 @@ def show(value):
     if kind is tuple or kind is list:
         return kind(map(show, value))
     if kind is dict:
-        return {key: show(item) for key, item in value.items()}
+        return [(show(key), show(item)) for key, item in value.items()]
     if value is None or kind in (int, bool) or kind is str and " at 0x" not in value:
         return value
     if issubclass(kind, type):
@@ -64,6 +67,19 @@ class Text(str):
     pass
 
 
+class Slotted:
+    __slots__ = ("x",)
+
+
+@dataclasses.dataclass
+class Record:
+    a: int = 1
+    b: int = 2
+
+
+Pair = collections.namedtuple("Pair", "a b", defaults=[1, 2])
+
+
 class Meta(type):
     pass
 
@@ -86,5 +102,5 @@ def attempt(number, use):
 
 
 def blank(kind):
-    base = next(it for it in kind.__mro__ if it.__module__ == "builtins")
+    base = next(it for it in kind.__mro__ if it.__module__ in ("builtins", "collections") or it is Pair)
     return base.__new__(kind)

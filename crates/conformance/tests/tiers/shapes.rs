@@ -5,7 +5,7 @@ use std::fmt::Write;
 use fastrand::Rng;
 
 const CLASSES: usize = 8;
-const BASES: [&str; 12] = [
+const BASES: [&str; 19] = [
     "",
     "",
     "",
@@ -16,11 +16,18 @@ const BASES: [&str; 12] = [
     "int",
     "tuple",
     "Exception",
+    "float",
+    "set",
+    "Slotted",
+    "Record",
+    "Pair",
+    "collections.defaultdict",
+    "collections.deque",
     "metaclass=Meta",
     "metaclass=Calling",
 ];
 /// `?` stands for the function.
-const DESCRIPTORS: [&str; 15] = [
+const DESCRIPTORS: [&str; 19] = [
     "wrapped(?)",
     "wrapped(?)",
     "staticmethod(?)",
@@ -34,13 +41,17 @@ const DESCRIPTORS: [&str; 15] = [
     "Property(lambda _, f=?: f)",
     "functools.partial(?, 7)",
     "functools.partialmethod(?, 7)",
+    "functools.wraps(?)(wrapped(?))",
+    "classmethod(Callable(?))",
+    "os.fspath",
+    "None",
     "sorted",
     "operator.is_",
 ];
 
 /// A member's name, how many arguments it usually gets, what it returns, and the statements that use it. In those, `C` is the class,
 /// `it` and `other` are instances, `holder` has `it` in its class, and `…` stands for random arguments.
-const MEMBERS: [(&str, usize, &str, &[&str]); 23] = [
+const MEMBERS: [(&str, usize, &str, &[&str]); 38] = [
     ("__init__", 2, "None", &["return C(…)", "return C(…)", "return it.__init__(…)"]),
     ("__init__", 1, "None", &["return C(…)", "return C()"]),
     ("__new__", 2, "blank(C)", &["return C(…)"]),
@@ -104,6 +115,50 @@ const MEMBERS: [(&str, usize, &str, &[&str]); 23] = [
     ("__get__", 3, "11", &["return holder.field", "return type(holder).field"]),
     ("__set__", 3, "None", &["holder.field = 1; return holder.field"]),
     ("__delete__", 2, "None", &["del holder.field"]),
+    ("__setattr__", 3, "None", &["it.x = 1; return it.x", "setattr(it, Text('x'), 1)"]),
+    ("__delattr__", 2, "None", &["del it.x"]),
+    (
+        "__getattribute__",
+        2,
+        "12",
+        &["return it.x", "return it.method(…)", "return getattr(it, 'x', 0)"],
+    ),
+    ("__delitem__", 2, "None", &["del it[0]"]),
+    ("__missing__", 2, "13", &["return it['a']"]),
+    (
+        "__eq__",
+        2,
+        "14",
+        &["return it == 1", "return 1 != it", "return it == other", "return it in [1, other]"],
+    ),
+    ("__hash__", 1, "15", &["return hash(it)", "return len({it: 1})"]),
+    (
+        "__iter__",
+        1,
+        "iter([1, 2])",
+        &["return [x for x in it]", "x, y = it; return y", "return sum(it)", "return [*it]"],
+    ),
+    ("__index__", 1, "1", &["return [4, 5][it]", "return list(range(it))", "return int(it)"]),
+    ("__mul__", 2, "NotImplemented", &["return it * 2", "return it * other"]),
+    ("__rmul__", 2, "16", &["return 2 * it", "return [1] * it", "return other * it"]),
+    ("__repr__", 1, "Text('shown')", &["return repr([it])", "return f'{it!r}'"]),
+    (
+        "__enter__",
+        1,
+        "17",
+        &["with type('With', (C,), {'__exit__': note}).__new__(C) as x: return x"],
+    ),
+    ("__class_getitem__", 2, "18", &["return C[1]"]),
+    (
+        "field",
+        1,
+        "19",
+        &[
+            "it.__dict__[Text('field')] = 1; return it.field",
+            "it.__dict__.update(**{Text('field'): len}); return it.field('a')",
+            "setattr(it, Text('field'), 1); it.field += 1; return vars(it)",
+        ],
+    ),
 ];
 
 pub fn program(seed: u64) -> String {
@@ -175,6 +230,7 @@ fn member(random: &mut Rng, name: &str, usual: usize, result: &str) -> String {
         0 => format!("(lambda: {note})()"),
         1 => format!("{note}; __class__"),
         2 => format!("{note}; raise AttributeError"),
+        3 if name.starts_with(['m', 'a']) => format!("{note}; yield"),
         _ => note,
     };
     let descriptor = if random.bool() { "?" } else { pick(random, &DESCRIPTORS) };
@@ -186,7 +242,8 @@ fn arguments(random: &mut Rng) -> String {
     let mut all = Vec::from_iter(
         (0..random.usize(..3)).map(|_| pick(random, &["1", "1", "it", "*[2, 3]", "*()"])),
     );
-    let keywords = ["a=4", "b=5", "k=6", "a_long_unknown_keyword=7", "**{}", "**{'c': 8}"];
+    let keywords =
+        ["a=4", "b=5", "k=6", "a_long_unknown_keyword=7", "**{}", "**{'c': 8}", "**{Text('z'): 9}"];
     all.extend(keywords.into_iter().filter(|_| random.u8(..8) == 0));
     all.join(", ")
 }

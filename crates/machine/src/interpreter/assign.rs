@@ -89,7 +89,13 @@ impl Machine {
             View::Other(Object::Function(_)) if FUNCTION_FIELDS.contains(&text) => {
                 self.function_fields(object)?
             }
-            View::Other(Object::Function(_)) => self.function_dict(object, "__dict__")?,
+            View::Other(Object::Function(_)) => {
+                let dict = self.function_dict(object, "__dict__")?;
+                match value {
+                    Some(value) => return self.set_in_own_dict(dict, name, value),
+                    None => dict,
+                }
+            }
             View::Other(Object::Property { .. }) if text == "__doc__" => {
                 return self.document(object, value.unwrap_or(Value::NONE));
             }
@@ -207,7 +213,10 @@ impl Machine {
             return Err(self.no_attribute(object, name));
         }
         let dict = self.heap.instance_dict_or_new(&instance)?;
-        self.change_entry(object, dict, name, value)
+        match value {
+            Some(value) => self.set_in_own_dict(dict, name, value),
+            None => self.change_entry(object, dict, name, None),
+        }
     }
 
     /// The call by which a descriptor takes over a change, if it does.

@@ -190,7 +190,8 @@ impl Machine {
         match inherited {
             Some(attribute) => self.bind(attribute, Some(object), instance.class),
             None if name == "__dict__" && self.has_open_attributes(instance.class)? => {
-                self.heap.instance_dict_or_new(&instance).map(Found::Value)
+                let dict = self.heap.instance_dict_or_new(&instance)?;
+                self.restore_names(dict, dict).map(Found::Value)
             }
             None if name == "__weakref__" && instance.class.as_object().is_some() => {
                 // A package comes to it only by reading every attribute that `dir` lists.
@@ -353,7 +354,7 @@ impl Machine {
                 }
             }
             (View::Other(Object::Function(function)), Some(receiver))
-                if !self.heap.program().is_builtin_routine(function.routine) =>
+                if self.heap.program().binds_as_method(function.routine) =>
             {
                 method(attribute, receiver)
             }

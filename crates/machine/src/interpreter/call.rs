@@ -35,6 +35,11 @@ impl Machine {
                     return self.enter(callee, &call.positional, &call.keywords, role, Value::NONE);
                 }
                 View::Native(native) => {
+                    if !call.keywords.is_empty() && !keeps_keywords(native.get().name) {
+                        for (name, _) in &mut call.keywords {
+                            *name = self.heap.plain(*name)?;
+                        }
+                    }
                     let value = self.call_native(native, &mut call.positional, &call.keywords)?;
                     return self.finish(op.effect().pops as usize, [value]);
                 }
@@ -105,7 +110,7 @@ impl Machine {
         }
         for (name, _) in &mut keywords {
             self.heap.str(name).map_err(|_| type_error("keywords must be strings"))?;
-            *name = self.heap.plain(*name)?;
+            *name = self.as_key(*name)?;
         }
         Ok(Call { callee, positional: SmallVec::from_slice(arguments), keywords })
     }
@@ -247,6 +252,12 @@ impl Machine {
     }
 }
 
+/// Whether the native puts its keywords into a dict, where one of a subclass of `str` keeps its class. The others only read them.
+fn keeps_keywords(native: &str) -> bool {
+    matches!(native, "dict()" | "dict.__init__" | "dict.update" | "type()" | "type.__new__")
+        || native.ends_with(".__call__")
+}
+
 /// A class of the library can say that its `__new__` does nothing for its own instances. No frame but that of its `__init__` then holds the arguments.
 fn is_new_only_for_subclasses(heap: &Heap, class: Value) -> bool {
     heap.dict(class)
@@ -268,5 +279,5 @@ pub(super) fn sole_constructor(heap: &Heap, class: Value) -> Option<Value> {
 /// Whether it is a plain function, which takes the instance on which it is found as its first argument.
 #[inline]
 pub fn binds_as_method(heap: &Heap, value: Value) -> bool {
-    matches!(heap.peek(value), Some(Object::Function(it)) if !heap.program().is_builtin_routine(it.routine))
+    matches!(heap.peek(value), Some(Object::Function(it)) if heap.program().binds_as_method(it.routine))
 }

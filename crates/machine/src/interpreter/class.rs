@@ -128,11 +128,13 @@ pub const NATIVES: &[Native] = &[
         }
     }),
     Native::function("_class_table", |machine, args| {
-        let table = match args.exactly()? {
-            [class] if class.as_type().is_some() => Default::default(),
-            [class] => machine.heap.dict(class)?.clone(),
+        let [class] = args.exactly()?;
+        let table = match class.as_type() {
+            Some(_) => Default::default(),
+            None => machine.heap.dict(class)?.clone(),
         };
-        machine.heap.allocate(Object::Dict(table))
+        let table = machine.heap.allocate(Object::Dict(table))?;
+        machine.restore_names(class, table)
     }),
     Native::function("_slots_of", |machine, args| {
         let instance = machine.heap.instance(args.exactly::<1>()?[0])?;

@@ -79,7 +79,7 @@ class _ClassEntries:
     def get(self, name, default=None, /):
         if name in ("__dict__", "__weakref__", "__hash__", "__hash_fields__", "__plain_new__", "<implicit>", "_del__"):
             return _class_entries(self.cls).get(name, default)
-        return _class_attribute(self.cls, name) if type(name) is str and _class_defines(self.cls, name) else default
+        return _class_attribute(self.cls, name) if isinstance(name, str) and _class_defines(self.cls, name) else default
 
     def keys(self):
         return _ClassView(self, dict.keys)

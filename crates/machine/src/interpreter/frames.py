@@ -25,11 +25,14 @@ class _Code:
 def _code_of(function):
     frame, names, *numbers = _describe_code(function)
     code = _Code(frame)
+    if code.co_filename == "dataclasses.py" and code.co_name in ("__eq__", "__hash__", "compare", "__setattr__", "__delattr__"):
+        code.co_filename = "<string>"
     # The methods that dataclasses and named tuples are given take any arguments, and describe their parameters themselves.
     if names[1:3] == ("args", "kwargs") and (describe := vars(function).get("_parameters__")) and "__wrapped__" not in vars(function):
         names = tuple([name for name, _ in describe()[0]])
         keyword_only = sum(["kind" in options for _, options in describe()[0]])
         numbers = len(names) - keyword_only, 0, keyword_only, numbers[3] & ~12
+        code.co_filename = "<string>"
     code.co_varnames = _ParameterNames(names)
     code.co_argcount, code.co_posonlyargcount, code.co_kwonlyargcount, code.co_flags = numbers
     return code

@@ -445,8 +445,29 @@ def _listed_value(module: object, name: str) -> object:
     if name.startswith("_") and name not in ("__build_class__", "__import__"):
         if (value := _module_global(module, name)) is not _EXHAUSTED:
             return value
-        return _Unavailable(name, (), {"_what": f"`{_module_name(module)}.{name}`"})
+        what = f"`{_module_name(module)}.{name}`"
+        # A module with no file has a class for its loader.
+        if name in ("__builtins__", "__cached__", "__spec__") or name == "__loader__" and "__file__" in _listed_names(module):
+            return _UnavailableData(what)
+        return _Unavailable(name, (), {"_what": what})
     return getattr(module, name)
+
+
+class _UnavailableData:
+    """Unlike an `_Unavailable`, it is not callable."""
+
+    def __init__(self, what: str) -> None:
+        self._what = what
+
+    def __getattr__(self, name: str) -> object:
+        if name.startswith("__"):
+            raise AttributeError(name)
+        _unsupported(self._what)
+
+    def __repr__(self, *_: object) -> str:
+        _unsupported(self._what)
+
+    __getitem__ = __iter__ = __len__ = __repr__
 
 
 def _global_names(module, names):

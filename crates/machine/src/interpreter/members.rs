@@ -29,9 +29,13 @@ pub(super) fn annotate(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 pub(super) fn cpython_members(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [class] = args.exactly()?;
     if let crate::value::Unpacked::Module(module) = class.unpack() {
-        return machine
-            .heap
-            .new_str(cpython::members_of_module(&machine.program().module(module).name));
+        let program = machine.program();
+        let mut names =
+            Vec::from_iter(cpython::members_of_module(&program.module(module).name).split(' '));
+        if !program.is_built_after_0_4() {
+            names.sort_unstable();
+        }
+        return machine.heap.new_str(names.join(" "));
     }
     let class = machine.heap.builtin_ancestor(class)?;
     machine.heap.new_str(cpython::new_members(class))
@@ -207,8 +211,10 @@ impl Machine {
                 (None, Some(own)) => self.heap.lookup_str(self.heap.dict(own)?, name)?,
                 (found, _) => found,
             };
-            if found.is_some() {
-                return Ok(found);
+            match found {
+                Some(own) if name == "__dict__" => return self.restore_names(own, own).map(Some),
+                Some(_) => return Ok(found),
+                None => {}
             }
         }
         let program = self.heap.program();

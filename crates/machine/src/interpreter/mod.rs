@@ -30,6 +30,7 @@ mod parameters;
 mod price;
 mod slots;
 mod stand_in;
+mod text_names;
 mod unwind;
 
 use std::sync::Arc;
@@ -46,6 +47,7 @@ pub use fast::{
 };
 pub use generator::Resumption;
 pub use parameters::{missing_arguments, too_many_arguments};
+pub(crate) use text_names::NamesByTable;
 pub use unwind::{Unwinding, Unwound};
 
 use self::callback::{ANSWER_SLOTS, QUESTION_SLOTS};

@@ -80,6 +80,32 @@ pub(crate) fn is_builtin_in_cpython(module: &str, function: &str) -> bool {
     }
 }
 
+/// The same for the other such functions. They keep the class of ours, since the library goes by that, and only take no instance.
+pub(crate) fn never_binds(module: &str, function: &str) -> bool {
+    let listed = match module {
+        "_codecs" | "_contextvars" | "_csv" | "_shake" | "_sre" | "_string" | "_thread"
+        | "_weakref" | "atexit" | "gc" | "pyexpat" | "stat" => {
+            let is_public = !function.starts_with('_') && !function.contains(['.', '<']);
+            return is_public || matches!(function, "_built_in_handler" | "_missing");
+        }
+        "_abc" => "get_cache_token",
+        "_operator" | "operator" => "_compare_digest",
+        "_pydecimal" | "decimal" => "getcontext localcontext setcontext",
+        "asyncio" => "get_running_loop",
+        "hashlib" => "pbkdf2_hmac",
+        "io" => "text_encoding",
+        "json.encoder" => "py_encode_basestring py_encode_basestring_ascii",
+        "locale" => "strcoll strxfrm",
+        "os" => "cpu_count fspath getcwd getpid putenv readlink register_at_fork",
+        "pickle" => "_dump _dumps _load _loads",
+        "threading" => "excepthook",
+        "warnings" => "warn warn_explicit",
+        "xml.etree.ElementTree" => "SubElement",
+        _ => return false,
+    };
+    listed.split(' ').any(|it| it == function)
+}
+
 /// The name of every native, the private ones too, so that a fuzzer misses none.
 pub fn native_names() -> impl Iterator<Item = &'static str> {
     NativeId::all().map(|native| native.get().name)

@@ -439,7 +439,37 @@ impl Heap {
         Some(dict.entries.get(self.find_bits(dict, key)?)?.1.by_words())
     }
 
-    /// The same for a key that is written in the program, and so is looked up in many tables.
+    /// The same for a short string, which it never misses. It declines instead, if a key of a subclass of `str` has that text.
+    #[inline(always)]
+    pub fn lookup_short_name(&self, dict: &Dict, name: Value) -> Option<Option<Value>> {
+        match dict.has_complex_keys {
+            false => Some(self.lookup_bits(dict, name)),
+            true => self.lookup_among_complex_keys(dict, name),
+        }
+    }
+
+    #[inline(never)]
+    fn lookup_among_complex_keys(&self, dict: &Dict, name: Value) -> Option<Option<Value>> {
+        (!dict.has_custom_keys()).then_some(())?;
+        let is_name =
+            |entry: &&(Value, Value)| entry.0 == name || self.payload_of(entry.0) == Some(name);
+        let found = if dict.entries.len() <= SCAN_ENTRIES_MAX {
+            dict.entries.iter().find(is_name)
+        } else {
+            let index = dict.index().or_else(|| self.build_index(dict).ok())?;
+            let candidates = index.iter_hash(self.hash_key(name).ok()?);
+            candidates.filter_map(|it| dict.entries.get(it.position as usize)).find(is_name)
+        };
+        found.map_or(Some(None), |(key, value)| (*key == name).then(|| Some(value.by_words())))
+    }
+
+    /// What an instance of a subclass of a built-in class is as that class.
+    #[inline(always)]
+    fn payload_of(&self, key: Value) -> Option<Value> {
+        if let Object::Instance(it) = self.glance(key)? { Some(it.payload) } else { None }
+    }
+
+    /// [`Heap::lookup_bits`] for a key that is written in the program, and so is looked up in many tables.
     #[inline(always)]
     pub fn lookup_name(&self, dict: &Dict, name: Value) -> Option<Value> {
         let hint = self.hint(name);
@@ -485,6 +515,18 @@ impl Heap {
         Some(())
     }
 
+    /// Puts a string in the place of an equal one, if the table has that.
+    pub fn replace_key(&mut self, table: Value, key: Value) -> Result<()> {
+        self.str(&key)?;
+        let dict = self.dict(table)?;
+        if let Some(position) = self.find(dict, key)?.filter(|at| dict.entries[*at].0 != key) {
+            let dict = self.dict_mut(table)?;
+            dict.entries[position].0 = key;
+            dict.has_complex_keys = true;
+        }
+        Ok(())
+    }
+
     /// `nesting` counts the frozensets inside which this search happens.
     pub(super) fn find_nested(
         &self,
@@ -504,13 +546,34 @@ impl Heap {
     pub fn lookup_str(&self, dict: &Dict, key: &str) -> Result<Option<Value>> {
         let hash = || Ok(hash_str(key));
         let position = match Value::short_str(key) {
-            Some(short) => self.probe(dict, hash, |stored| Ok(stored == short))?,
+            Some(short) if !dict.has_complex_keys => {
+                self.probe(dict, hash, |stored| Ok(stored == short))?
+            }
+            Some(short) => self.probe(dict, hash, |stored| {
+                Ok(stored == short || self.payload_of(stored) == Some(short))
+            })?,
             None => self.probe(dict, hash, |stored| {
                 Ok(stored.as_object().is_some()
-                    && matches!(self.view(&stored)?, View::Str(text) if text == key))
+                    && matches!(self.plain_view(&stored)?, View::Str(text) if text == key))
             })?,
         };
+        if position.is_none() && dict.has_complex_keys && dict.has_custom_keys() {
+            self.check_no_custom_key_has_text(dict, key)?;
+        }
         Ok(position.map(|position| dict.entries[position].1))
+    }
+
+    /// Whether such a key is the name that is looked for is up to its class.
+    #[cold]
+    fn check_no_custom_key_has_text(&self, dict: &Dict, text: &str) -> Result<()> {
+        if !self.program().is_built_after_0_4() {
+            return Ok(());
+        }
+        self.charge(dict.entries.len())?;
+        match dict.keys().any(|key| self.str(&key).is_ok_and(|it| it == text)) {
+            true => Err(Cause::CustomKey.into()),
+            false => Ok(()),
+        }
     }
 
     /// Sets a key of the dict, set or class `table`, and says whether the key is new.

@@ -51,7 +51,7 @@ fn of_instance(heap: &Heap, instance: &Instance, name: Value) -> Option<Attribut
     let own_in = |table| {
         let Object::Dict(attributes) = heap.peek(table)? else { return None };
         match name.is_short_str() {
-            true => Some(heap.lookup_bits(attributes, name)),
+            true => heap.lookup_short_name(attributes, name),
             false => by_long_name(heap, attributes, name),
         }
     };
@@ -87,7 +87,7 @@ fn of_instance(heap: &Heap, instance: &Instance, name: Value) -> Option<Attribut
             names.iter().all(|name| heap.lacks(it.class, *name)).then_some(Attribute::Value(own))
         }
         (Some(Object::Function(function)), None) => {
-            require(!heap.program().is_builtin_routine(function.routine))?;
+            require(heap.program().binds_as_method(function.routine))?;
             Some(Attribute::Method(inherited))
         }
         (Some(Object::Function(_)), Some(own)) => Some(Attribute::Value(own)),
@@ -125,7 +125,7 @@ pub fn lacks_attribute(heap: &Heap, object: Value, name: Value) -> Option<()> {
     )?;
     require(heap.inherited_and_storage(instance.class, name)? == (None, Storage::Dict))?;
     require(heap.lacks(instance.class, const { Value::name("__getattr__") }))?;
-    require(heap.lookup_bits(heap.dict(instance.attributes).ok()?, name).is_none())
+    require(heap.lookup_short_name(heap.dict(instance.attributes).ok()?, name)?.is_none())
 }
 
 /// An attribute that is found without running or making anything. Most are an instance's own.

@@ -132,7 +132,7 @@ impl<'a> Sprint<'a> {
         let routine = self.program.routine(id);
         require(function.cells.len() == routine.code.captures.len())?;
         // A builtin that is found in a class does not take the instance.
-        require(!self.program.is_builtin_routine(id) || entry.receiver.is_none())?;
+        require(self.program.binds_as_method(id) || entry.receiver.is_none())?;
         if entry.keywords > 0 || takes_more_than_positional(&routine.code) {
             return self.bind_and_enter(callee, entry, role);
         }

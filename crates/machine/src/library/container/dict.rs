@@ -92,9 +92,9 @@ pub fn update(
     if !machine.heap.copy_into_empty(target, source)?
         && let Some((twin, rest)) = update_natively(machine, target, source)?
     {
-        let keywords =
-            machine.heap.allocate(Object::Dict(Dict::from_entries(keywords.to_vec())))?;
-        return machine.delegate(twin, &[target, rest, keywords, result]);
+        let named = machine.heap.new_dict()?;
+        insert_all(&mut machine.heap, named, keywords)?;
+        return machine.delegate(twin, &[target, rest, named, result]);
     }
     insert_all(&mut machine.heap, target, keywords)?;
     Ok(result)

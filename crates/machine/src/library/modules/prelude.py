@@ -187,6 +187,6 @@ def _result_key(key):
 
 
 
-# A place looks for these names. See `Program::may_poll_the_time` and `Program::has_distinct_readings`.
+# A place looks for these names. See `Program::may_poll_the_time` and `Program::is_built_after_0_4`.
 _time_stands_still = True
 _readings_differ = True

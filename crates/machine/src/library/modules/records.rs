@@ -266,21 +266,18 @@ fn values_of(heap: &mut Heap, [object, names]: [Value; 2]) -> Result<Value> {
 fn namespace(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [value] = args.exactly()?;
     let heap = &mut machine.heap;
-    let attributes = match heap.object(value)? {
-        Some(Object::Class(class)) => class.attributes.clone(),
-        Some(Object::Instance(instance)) => {
-            let own = heap.instance_dict(instance)?;
-            own.map(|own| heap.dict(own).cloned()).transpose()?.unwrap_or_default()
-        }
+    let table = match heap.object(value)? {
+        Some(Object::Class(_)) => Some(value),
+        Some(Object::Instance(instance)) => heap.instance_dict(instance)?,
         Some(Object::Function(function)) if !function.attributes.is_none() => {
-            let own = heap.lookup_str(heap.dict(function.attributes)?, "__dict__")?;
-            own.map(|own| heap.dict(own).cloned()).transpose()?.unwrap_or_default()
+            heap.lookup_str(heap.dict(function.attributes)?, "__dict__")?
         }
-        _ => Default::default(),
+        _ => None,
     };
-    let namespace = heap.allocate(Object::Dict(attributes))?;
+    let Some(table) = table else { return heap.new_dict() };
+    let namespace = heap.allocate(Object::Dict(heap.dict(table)?.clone()))?;
     heap.remove(namespace, const { Value::name("<implicit>") })?;
-    Ok(namespace)
+    machine.restore_names(table, namespace)
 }
 
 /// `identity(value)`: a key that equals only another made from the same object, in place of `id`.

@@ -1,0 +1,49 @@
+# A keyword keeps its class in a dict, and still names a parameter or an attribute.
+
+import collections
+import dataclasses
+import enum
+import functools
+import types
+
+
+class Column(str, enum.Enum):
+    UNITS = "units"
+    LONG = "units_in_the_depot"
+    KEY = "key"
+
+
+def label(**fields):
+    return fields
+
+
+class Row:
+    units = 0
+
+    def __init__(self, **fields):
+        self.__dict__.update(fields)
+
+
+@dataclasses.dataclass
+class Record:
+    units: int
+    units_in_the_depot: int
+
+
+changes = {Column.UNITS: 3, Column.LONG: 4}
+print(label(**changes), label.__call__(**changes), functools.partial(label, **changes)())
+print(dict(**changes), dict({"units": 1}, **changes), dict(((n, n) for n in [1]), **changes))
+print((lambda units, **rest: (units, rest))(**changes))
+print(sorted([1, -2], **{Column.KEY: abs}), "{units} {units_in_the_depot}".format(**changes))
+for kind in Row, Record, types.SimpleNamespace, collections.namedtuple("Pair", "units units_in_the_depot"):
+    it = kind(**changes)
+    print([(it.units, it.units_in_the_depot, hasattr(it, "units")) for _ in range(3)])
+row = Row(**changes)
+row.units += 1
+print(vars(row))
+made = type("Settings", (), label(**changes))
+print(made.units, Column.UNITS in vars(made), {name: it for name, it in vars(made).items() if name[0] != "_"})
+for holder in Row(), lambda: None:
+    for name, value in changes.items():
+        setattr(holder, name, value)
+    print(holder.units, holder.units_in_the_depot, vars(holder))
