@@ -46,4 +46,4 @@ Beside short visits that read twice, one step stamped 100,000 rows in 1.06 s and
 
 ## What is left
 
-A transaction block's readings come from its rehearsal, which does not pass the gate. They differ from each other, but two blocks that run side by side, and each read more times than their tickets are wide, can share a time. `known_issue_transaction_blocks_that_run_side_by_side_share_no_time` shows it.
+Transaction blocks could still share a time. [PY2](../bugs/PY2-rows-keyed-by-the-time-overwrite-each-other.md) has their fix.

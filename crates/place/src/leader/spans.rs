@@ -7,11 +7,13 @@
 //! - **Progress.** A step that gets no span is late (`time_order.rs`). Its next ticket is wide enough, or so far in the
 //!   future that nobody has read those times when it claims them.
 //!   A place has only a million microseconds a second, and an attempt that fails wastes its own. So *wide* steps, which
-//!   need many, run again one after another, no faster than the time passes.
+//!   need many, run again one after another, no faster than the time passes (`reruns.rs`).
+//!
+//! A transaction block commits outside the place, so it keeps within its ticket (`step/rehearsal.rs`), which counts as read.
 
 use std::collections::BTreeMap;
 
-use crate::ids::{Moment, Timestamp};
+use crate::ids::Timestamp;
 use crate::step::{
     FOLLOWED_LEAD_MAX_MICROS, LEAD_MAX_MICROS, Readings, TimeTicket, WIDTH_MAX_MICROS,
     WIDTH_MIN_MICROS,
@@ -41,8 +43,8 @@ pub struct Spans {
     passed: Timestamp,
     held_back_until: Timestamp,
     usual_width_micros: u64,
-    /// When the wide steps that wait to run again will have had their time.
-    reruns_end: Moment,
+    /// The most that a transaction block has needed, unless it was wide.
+    blocks_width_micros: u64,
 }
 
 /// A width that leaves some room for a step like this one.
@@ -53,6 +55,13 @@ pub fn width_for(readings: Readings) -> u64 {
     }
 }
 
+/// For a wide step that is late or early: how long its next attempt may take, and the width of its ticket.
+pub fn widths_for_rerun(readings: Readings) -> (u64, u64) {
+    let needed = readings.width_micros();
+    let width = if needed > WIDTH_MAX_MICROS { needed + needed / 8 } else { width_for(readings) };
+    (width, width.min(FOLLOWED_LEAD_MAX_MICROS))
+}
+
 pub fn is_wide(readings: Readings) -> bool {
     readings.width_micros() > NARROW_MAX_MICROS && !readings.ticket.is_ahead
 }
@@ -60,6 +69,20 @@ pub fn is_wide(readings: Readings) -> bool {
 impl Spans {
     pub fn usual_width_micros(&self) -> u64 {
         self.usual_width_micros
+    }
+
+    pub fn blocks_width_micros(&self) -> u64 {
+        self.blocks_width_micros
+    }
+
+    /// For a transaction block that has outrun its ticket. Returns the width of its next, and whether it is wide.
+    pub fn widen_for_block(&mut self, needed_micros: u64) -> (u64, bool) {
+        let (width, is_wide) =
+            (needed_micros + needed_micros / 2, needed_micros > NARROW_MAX_MICROS);
+        if !is_wide {
+            self.blocks_width_micros = self.blocks_width_micros.max(width);
+        }
+        (width, is_wide)
     }
 
     /// For a step that has outrun its ticket. Returns whether it has got its span.
@@ -89,16 +112,6 @@ impl Spans {
         true
     }
 
-    /// For a wide step that is late or early. Returns when it is to run again, and the width of its ticket.
-    pub fn plan_rerun(&mut self, earliest: Moment, readings: Readings) -> (Moment, u64) {
-        let (at, needed) = (self.reruns_end.max(earliest), readings.width_micros());
-        let width =
-            if needed > WIDTH_MAX_MICROS { needed + needed / 8 } else { width_for(readings) };
-        // The rest is for other steps.
-        self.reruns_end = Moment(at.0 + width + width / 4);
-        (at, width.min(FOLLOWED_LEAD_MAX_MICROS))
-    }
-
     /// Whether steps whose tickets are ahead must wait for their times, although they keep within those tickets.
     pub fn holds_back_steps_ahead(&self, time_of_day: Timestamp) -> bool {
         time_of_day < self.held_back_until
@@ -107,7 +120,7 @@ impl Spans {
     /// For when the host's clock has been put back. The floor does not cover the times of steps that were ahead.
     pub fn forget_times(&mut self) {
         let read_ahead = std::mem::take(&mut self.read_ahead);
-        *self = Spans { read_ahead, reruns_end: self.reruns_end, ..Spans::default() };
+        *self = Spans { read_ahead, ..Spans::default() };
     }
 
     pub fn catch_up(&mut self, time_of_day: Timestamp) {
@@ -140,12 +153,17 @@ impl Spans {
             && (!readings.has_outrun_ticket() || own().is_some_and(|it| it.last >= readings.last))
     }
 
-    pub fn note_recorded(&mut self, readings: Readings) {
+    /// Keeps any earlier step from claiming these times.
+    pub fn note_read(&mut self, readings: Readings) {
         if readings.ticket.is_ahead {
             self.read_ahead.insert(readings.ticket.first, readings.last);
         } else {
             self.read = self.read.max(readings.last);
         }
+    }
+
+    pub fn note_recorded(&mut self, readings: Readings) {
+        self.note_read(readings);
         if let Some(span) = self.claimed.get_mut(&readings.ticket.first) {
             span.is_recorded = true;
         }

@@ -10,6 +10,8 @@ use crate::ids::Name;
 
 /// What an input counts for besides its text.
 const INPUT_BYTES: usize = 64;
+/// What stands for the hash of the only input of a receipt that asks for a wider ticket. No such receipt is stored.
+const WIDTH_WANTED: u64 = 2;
 
 /// One of a place's rows in a database. `leader/outside/slots.rs` explains them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -67,6 +69,16 @@ impl Receipt {
     /// For a transaction that has turned out to write nothing.
     pub fn without_writes(self) -> Receipt {
         Receipt { has_written: false, ..self }
+    }
+
+    /// For a block that was rolled back because it has read the time so often.
+    pub(crate) fn asking_for_width(self, micros: u64) -> Receipt {
+        Receipt { inputs: vec![(WIDTH_WANTED, Answer::Number(micros as f64))], ..self }
+    }
+
+    pub(crate) fn wanted_width_micros(&self) -> Option<u64> {
+        let [(WIDTH_WANTED, Answer::Number(micros))] = self.inputs[..] else { return None };
+        Some(micros as u64)
     }
 
     pub(crate) fn size_bytes(&self) -> usize {

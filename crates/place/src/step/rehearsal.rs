@@ -2,6 +2,9 @@
 //!
 //! A rehearsal keeps its machine between two statements, and holds no thread meanwhile. One that has freed its machine makes
 //! another, and runs that on the answers that it has had.
+//!
+//! It does not pass the gate, so it can claim no more time than its ticket has. One that outruns its ticket goes on to
+//! learn how much it needs, and is then rolled back. Its receipt only asks the leader for another attempt with that much.
 
 use std::any::Any;
 use std::fmt;
@@ -53,6 +56,7 @@ pub struct Rehearsal {
     /// The hash of the request that waits for its answer.
     asked: u64,
     is_quick: bool,
+    wanted_width_micros: Option<u64>,
     progress: Progress,
     /// Anything of the host's, which is dropped after the machine.
     pub attachment: Option<Box<dyn Any + Send + Sync>>,
@@ -133,6 +137,7 @@ impl Script {
             receipt: Receipt::clone(&self.receipt),
             asked: 0,
             is_quick,
+            wanted_width_micros: None,
             progress,
             attachment: None,
         }
@@ -222,8 +227,12 @@ impl Rehearsal {
         let Recording { inputs, cue } = paused.block().recording.take().unwrap_or_default();
         self.receipt.inputs.extend(inputs);
         let (asked, cue) = cue.unwrap_or((0, Cue::RollBack));
+        self.wanted_width_micros = paused.meters.clock.wanted_width_micros(step.ticket);
         (self.asked, *kept) = (asked, Some(paused));
-        Ok(cue)
+        Ok(match cue {
+            Cue::Commit if self.wanted_width_micros.is_some() => Cue::RollBack,
+            cue => cue,
+        })
     }
 
     /// Answers a [`Cue::Statement`].
@@ -244,6 +253,9 @@ impl Rehearsal {
 
     /// The receipt of a transaction that was rolled back. `refusal` answers a [`Cue::Commit`] that has failed.
     pub fn into_receipt(mut self, refusal: Option<Answer>) -> Receipt {
+        if let Some(micros) = self.wanted_width_micros {
+            return self.receipt.asking_for_width(micros);
+        }
         self.receipt.inputs.extend(refusal.map(|answer| (self.asked, answer)));
         self.receipt
     }

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use serde_json::json;
-use waypoint_place::Limits;
 use waypoint_place::outside::AttemptResult;
+use waypoint_place::{Command, Kill, Limits};
 
 use crate::databases::transacting;
-use crate::world::{A, B, World, result};
+use crate::room::launch_as;
+use crate::world::{A, B, HOME, World, result, the_launch};
 
 const STAMPS: &str = "
 def work():
@@ -195,6 +196,40 @@ def main():
 }
 
 #[test]
+fn a_crowd_of_wide_steps_hardly_delays_another_owners_and_not_at_all_once_it_is_killed() {
+    // The readings of the crowd add up to 6 s.
+    let crowd = "
+def stamp(): stock.put(f'row {read(60_000)[-1]}', 1)
+def main():
+    for child in [spawn(stamp) for _ in range(100)]: child.join()
+";
+    let anns = "
+def stamp(): stock.add('stamped', len([now() for _ in range(3000)]))
+def main():
+    for child in [spawn(stamp) for _ in range(3)]: child.join()
+";
+    for is_killed in [false, true] {
+        let mut world = World::new();
+        world.parks_steps = true;
+        let mut world = launched(world, crowd);
+        let pass_millis = |world: &mut World, millis| {
+            for _ in 0..millis {
+                world.pass(0.001);
+                world.parked.reverse();
+                world.unpark_and_keep_parking(A);
+            }
+        };
+        pass_millis(&mut world, 200);
+        if is_killed {
+            world.ask(HOME, Command::Kill(Kill::Launch(the_launch())));
+        }
+        launch_as(&mut world, "@ann/batch", 0, anns);
+        pass_millis(&mut world, 2000);
+        assert_eq!(world.row(A, "stamped"), Some(json!(9000)), "{is_killed}");
+    }
+}
+
+#[test]
 fn no_step_takes_more_than_two_seconds_of_its_places_time() {
     let source = "
 def main():
@@ -226,21 +261,68 @@ def main():
     assert_eq!(result(&launched(World::new(), source).finish()), json!(true));
 }
 
+/// It passes for a loop that waits for the time, which must hold up nobody.
 #[test]
 #[should_panic(expected = "they share times")]
-fn known_issue_transaction_blocks_that_run_side_by_side_share_no_time() {
-    let mut world = transacting(
-        "
-def stamp():
+fn known_issue_a_step_that_only_reads_the_time_very_often_shares_none() {
+    let source = "
+def visit():
+    sleep(0.05)
+    return read(1)
+def main():
+    visitor = spawn(visit); sleep(0)
+    times = read(150_000); sleep(0)
+    return times[0] <= visitor.join()[0] <= times[-1]
+";
+    assert_eq!(result(&launched(World::new(), source).finish()), json!(false), "they share times");
+}
+
+const STAMPING_BLOCK: &str = "
+def stamp(count):
     with rebind('r').transaction() as db:
-        times = [now() for _ in range(20)]
-        db.execute('a', times)
+        times = [now() for _ in range(count)]
+        db.execute('a', len(times))
     return times
-def main(): return len({it for child in [spawn(stamp), spawn(stamp)] for it in child.join()})
-",
-    );
-    for (exchange, receipt, _) in [world.transact(1), world.transact(1)] {
-        world.report(&exchange, AttemptResult::Ended(receipt.into()));
+";
+
+/// Runs the transactions that are ready side by side, until so many have committed. Returns how many were rolled back.
+fn run_blocks(world: &mut World, commits: usize) -> usize {
+    let (mut committed, mut rolled_back) = (0, 0);
+    for _ in 0..1000 {
+        let ran = Vec::from_iter((0..world.exchanges.len()).map(|_| world.transact(1)));
+        for (exchange, receipt, _) in ran {
+            let has_written = receipt.clone().without_writes() != receipt;
+            *(if has_written { &mut committed } else { &mut rolled_back }) += 1;
+            world.report(&exchange, AttemptResult::Ended(receipt.into()));
+        }
+        if committed == commits {
+            return rolled_back;
+        }
+        world.pass(0.001);
     }
-    assert_eq!(result(&world.finish()), json!(40), "they share times");
+    panic!("{committed} have committed, and {rolled_back} were rolled back")
+}
+
+#[test]
+fn transaction_blocks_that_run_side_by_side_share_no_time() {
+    let main = "
+def visit(): return [now(), now()]
+def main():
+    children = [spawn(stamp, COUNT), spawn(stamp, COUNT), spawn(visit), spawn(stamp, COUNT)]
+    return len({it for child in children for it in child.join()})
+";
+    for (count, reruns) in [(4, 0), (5, 3), (20, 3), (500, 3), (3000, 3), (90_000, 3)] {
+        let mut world =
+            transacting(&[STAMPING_BLOCK, &main.replace("COUNT", &count.to_string())].concat());
+        assert_eq!(run_blocks(&mut world, 3), reruns, "{count} readings");
+        assert_eq!(result(&world.finish()), json!(3 * count + 2));
+    }
+}
+
+#[test]
+fn later_blocks_get_the_time_that_one_has_needed() {
+    let main = "def main(): return len({it for _ in range(5) for it in stamp(20)})";
+    let mut world = transacting(&[STAMPING_BLOCK, main].concat());
+    assert_eq!(run_blocks(&mut world, 5), 1);
+    assert_eq!(result(&world.finish()), json!(100));
 }

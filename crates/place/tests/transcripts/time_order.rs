@@ -124,6 +124,27 @@ def main():
     }
 }
 
+/// The place cannot tell which of the two times was wrong, and would have to wait for as long as they differ.
+#[test]
+#[should_panic(expected = "a row appears behind an earlier one")]
+fn known_issue_rows_stay_in_order_if_the_places_clock_goes_back_far() {
+    let mut world = World::new();
+    world.set_clock_ahead(A, 10);
+    world.pass(1.0);
+    let source = "
+def note(delay):
+    sleep(delay)
+    stock.put('times', stock.get('times', []) + [now()])
+def main():
+    for child in [spawn(note, 0), spawn(note, 1)]: child.join()
+    return stock.get('times') == sorted(stock.get('times'))
+";
+    world.launch(Limits::default(), source);
+    world.pass(0.5);
+    world.set_clock_ahead(A, 0);
+    assert_eq!(result(&world.finish()), json!(true), "a row appears behind an earlier one");
+}
+
 #[test]
 fn a_leader_whose_clock_was_hours_ahead_does_not_delay_the_next() {
     let mut world = World::new();
