@@ -34,6 +34,7 @@ mod pace;
 mod publish;
 mod recent_writes;
 mod registry;
+mod reruns;
 mod rest;
 mod restore;
 mod retire;
@@ -446,6 +447,7 @@ impl Leader {
             self.review_before_work(committed, context);
         }
         self.load_due(context);
+        self.give_turns_to_reruns(context.now);
         self.review_blocked(context);
         self.review_workers(context);
         self.draft.rests.expire(context.now);

@@ -40,6 +40,7 @@ mod inspection;
 mod items;
 mod joined_values;
 mod joins;
+mod keywords;
 mod lapses;
 mod large_launches;
 mod launchers;

@@ -33,6 +33,7 @@ mod rate;
 mod repeats;
 mod results;
 mod slots;
+mod widening;
 mod withdraw;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -102,6 +103,8 @@ struct Tracked {
     groups: Option<Groups>,
     failures: u32,
     withheld: Option<repeats::Streak>,
+    /// For a transaction block that has outrun a ticket.
+    width_micros: u64,
 }
 
 impl Tracked {
@@ -293,6 +296,7 @@ impl Leader {
                     groups: None,
                     failures: 0,
                     withheld: None,
+                    width_micros: 0,
                 },
             );
             self.dispatcher.deadlines.extend(pending.call.due().map(|due| (due, id)));
@@ -427,12 +431,14 @@ impl Leader {
                 Script::of_statement(call.key, statement, program.map(|it| it.linked()).as_deref())
             }
             OutsideRequest::Transaction(isolation) => {
+                let width_micros = self.dispatcher.calls[&id].width_micros;
                 let id = reply_to
                     .expect("the call of an agent that was killed is not tried again")
                     .resident;
                 let resident =
                     self.draft.state().residents.get(id).expect("an agent waits at its block");
-                let step = self.prepare(context, id, resident.clone());
+                let mut step = self.prepare(context, id, resident.clone());
+                step.ticket = self.clock.ticket_for_block(step.ticket, width_micros);
                 Script::of_block(call.key, call.resource.clone(), isolation, step)
             }
         };

@@ -67,6 +67,11 @@ impl Leader {
                     self.end_call(id, unless_killed(Wakeup::Answer(answer)))
                 }
             }
+            AttemptResult::Ended(receipt)
+                if let Some(needed) = receipt.wanted_width_micros().filter(|_| kill.is_none()) =>
+            {
+                self.widen_block(context.now, id, needed)
+            }
             AttemptResult::Ended(receipt) => {
                 self.end_call(id, unless_killed(Wakeup::Receipt(receipt.into())))
             }
