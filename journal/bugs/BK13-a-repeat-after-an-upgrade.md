@@ -14,3 +14,6 @@ To take every older claim for a match would hide real conflicts. A lasting fix i
 **The test.** `a_program_knows_its_hash_without_the_data_that_an_earlier_release_left_out` in `compiler/tests/packages.rs`. The `known_issue_…` beside it is expected to fail.
 
 **What it cost.** Up to 15 hashes of a program's data, once, at its first conflict. A launch that differs only by the first data files of an installed package counts as a repeat.
+
+**Two more ideas were rejected, by argument.** A build could also follow the older release's rules, and ship that hash. But release 0.4's rules read files that have nothing to do with the program, and the Python client would send those to a node, which is PY9 again.
+Or the claim could split its 64 bits between the program's own files and the rest. That helps only the upgrade after this one, and takes an upgraded package for the same program.

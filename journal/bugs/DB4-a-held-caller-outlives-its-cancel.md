@@ -24,3 +24,5 @@ Nor did `cancel()` on such a caller's handle end its hold, although the referenc
 If an agent has forgotten its first `Cancelled`, and another exception ends it before the second, that is reported under its own type.
 
 **Left.** A caller's handle ends no hold whose inner agent has failed after a `cancel()` of its own. The home cannot tell that from a hold in a cleanup, so it waits for the owner.
+The cure is a field of the hold that says so, and with it a way for the step to give a second `Cancelled`. It was not built, since such a launch only stays held, and its owner can retry or cancel it.
+That and the type in the last line of the cost each have a `known_issue_…` test in `held_children.rs`.

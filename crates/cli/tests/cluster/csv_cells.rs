@@ -3,7 +3,7 @@
 use fastrand::Rng;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, run, text, waypoint};
+use crate::harness::{Cluster, Run, run, text, waypoint};
 
 const LOAD: [&str; 4] = ["table", "load", "inventory", "--csv"];
 const DUMP: [&str; 4] = ["table", "dump", "inventory", "--csv"];
@@ -177,14 +177,22 @@ fn a_file_of_places_is_refused_if_a_cell_would_be_dropped_or_misread() {
     assert_eq!(map["initial_capacities"], json!([20]));
 }
 
+fn init(csv: &str) -> Run {
+    let directory = tempfile::tempdir().unwrap();
+    let (file, cluster) = (directory.path().join("depots.csv"), directory.path().join("c"));
+    std::fs::write(&file, csv).unwrap();
+    run(&mut waypoint(&["cluster", "init", text(&cluster), "--places-file", text(&file)]), "")
+}
+
+/// Two places and two stray quotes are the same bytes.
+#[test]
+#[should_panic(expected = "a quote here hides the row")]
+fn known_issue_an_address_may_have_a_line_that_could_be_a_place() {
+    init("name,address\nLeeds,\"Unit 4\nHunslet,LS10\"\n").succeeds();
+}
+
 #[test]
 fn a_file_of_places_may_have_addresses_but_hides_no_place() {
-    let init = |csv: &str| {
-        let directory = tempfile::tempdir().unwrap();
-        let (file, cluster) = (directory.path().join("depots.csv"), directory.path().join("c"));
-        std::fs::write(&file, csv).unwrap();
-        run(&mut waypoint(&["cluster", "init", text(&cluster), "--places-file", text(&file)]), "")
-    };
     for address in
         ["Unit 4\nDock Road, Hunslet, Leeds", "Nave 4\nCalle Mayor, 12, Vigo", "\nQuay\n"]
     {

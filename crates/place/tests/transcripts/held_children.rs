@@ -167,6 +167,29 @@ fn a_handle_ends_no_hold_of_a_cleanup_or_of_another_machine() {
     }
 }
 
+/// The home cannot tell this hold from one in a cleanup.
+#[test]
+#[should_panic(expected = "it is still held")]
+fn known_issue_a_callers_handle_ends_the_hold_of_an_inner_agent_that_was_cancelled_before() {
+    let wait = "send(PARENT[0], me()); catch(); sleep(0)";
+    let child = "global PARENT; PARENT = [parent]; book()";
+    let mut world = with_inner_agent(wait, child, "receive().cancel(); sleep(1); it.cancel()");
+    world.pass(10.0);
+    assert!(listed(&mut world, None).is_none(), "it is still held");
+}
+
+/// The caller has forgotten its first `Cancelled`, and fails before it gets the second.
+#[test]
+#[should_panic(expected = "it has another type")]
+fn known_issue_a_caller_that_is_given_up_is_reported_as_cancelled_whatever_ends_it() {
+    let child = "try: receive()\n    finally: agent(take); 1 / 0";
+    let mut world = with_inner_agent("sleep(0)", child, "it.cancel()");
+    world.pass(10.0);
+    mend(&mut world, HOME, "rate");
+    let types = give_up(&mut world);
+    assert!(!types.contains(&"ZeroDivisionError".to_owned()), "it has another type: {types:?}");
+}
+
 #[test]
 fn a_retry_raises_a_callers_cancelled_again() {
     let child = "try: book()\n    except Cancelled: stock.add('undone', stock.get('rate') + 0)";
