@@ -24,6 +24,20 @@ The seed was missed because the walk of the library's state compared only the pa
 **Entries that only one version has** in a table of the library, such as a dialect of `csv`, were still no difference. Now they are one, unless they belong to a module of the library that only that version imports.
 So are a logger that only one version has set up, and a registration between two classes of the library. `a_correction_may_import_the_library` shows that a new import stays free.
 
+**More differences that were not compared.** We ran the property test on 1,700 more seeds with 30 more ways, and tried 105 programs that each hide one difference. These were taken, and gave a mixture:
+
+| the change | the fix |
+|---|---|
+| a default or a cell, read by `__defaults__` or `__closure__` | They are members of the function. |
+| the order of a set, or of the attributes of an instance or a class | Orders are compared. |
+| an assigned `__name__` | It is compared. |
+| the object of a weak reference | A value that leads to an object is compared part by part. |
+| an attribute of a class or a module of `logging`, `enum`, `re` or `typing`; `sys.argv`; `gc.disable()` | Of those modules, only the entries that one version adds to a table are still left out. |
+| a constant that a package finds through `f_globals` or `import_module` | If a launch can run such code, every changed constant counts as many uses. |
+
+**Left.** A function that a package finds in that way, and calls twice, counts no use. Counting it would refuse every correction of nearly any program with a package, and teach everyone to give `--keep-values`.
+Nor do those entries count, since most are caches, nor `linecache`, which holds the source itself.
+
 **A second reader** (a model that did not write the first fix) checked its change to `a_registration_or_a_loggers_level_counts_for_each_use`. It is as strict as before. The programs are the same, and each must still be refused by the rule, and give `false` with `--keep-values`.
 Only the text that the logger's refusal must contain has changed, from "the state of `" to a longer one that names the line. A refusal names a line that reads the value if it knows one, and since loggers are compared whole, it does.
 

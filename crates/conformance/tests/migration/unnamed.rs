@@ -170,7 +170,76 @@ fn a_correction_may_import_the_library() {
         "import copy, decimal, json, logging, re, typing",
         "import codecs, email, enum, random, warnings",
     ] {
-        let imports = format!("{known}\n«¦import {}»", modules.replace(' ', ", "));
+        let each =
+            modules.split(' ').enumerate().map(|(nth, it)| format!("import {it} as m{nth}\n"));
+        let imports = format!("{known}\n«¦{}»", String::from_iter(each));
         accepts("3", &program(&imports, main));
     }
+}
+
+#[test]
+fn a_default_or_a_cell_counts_if_it_is_read_through_its_function() {
+    for (top, reader) in [
+        ("def f(k=«1¦100»): pass", "f.__defaults__[0]"),
+        ("def f(k«¦=1»): pass", "100 if f.__defaults__ else 1"),
+        ("def f(k=«1¦100»): pass", "getattr(f, '__DEFAULTS__'.lower())[0]"),
+        ("def f(*, k=«1¦100»): pass", "f.__kwdefaults__['k']"),
+        ("def make(k): return lambda: k\nf = make(«1¦100»)", "f.__closure__[0].cell_contents"),
+    ] {
+        assert_refused(&format!("{top}\ndef unit(): return {reader}"));
+    }
+}
+
+#[test]
+fn an_order_a_name_or_what_a_value_leads_to_counts() {
+    for (top, question) in [
+        ("S = set(«['a', 'b']¦['b', 'a']»)", "next(iter(S)) == 'a'"),
+        (
+            "import types\nN = types.SimpleNamespace(**dict.fromkeys(«'ab'¦'ba'»))",
+            "next(iter(vars(N))) == 'a'",
+        ),
+        ("class A: pass\nfor it in «'ab'¦'ba'»: setattr(A, it, 1)", "list(vars(A))[-1] == 'a'"),
+        ("def f(): pass\nf.__name__ = «'a'¦'b'»", "f.__name__ == 'a'"),
+        ("class A: pass\nA.__name__ = «'a'¦'b'»", "A.__name__ == 'a'"),
+        ("import weakref\nclass A: pass\nit = A()\nit.k = «0¦1»\nR = weakref.ref(it)", "R().k"),
+    ] {
+        assert_refused(&format!("{top}\ndef unit(): return 100 if {question} else 1"));
+    }
+}
+
+#[test]
+fn a_setting_counts_in_any_module_of_the_library() {
+    for (top, question) in [
+        (
+            "import logging\nlogging.Formatter.default_msec_format = «''¦'a'»",
+            "logging.Formatter.default_msec_format",
+        ),
+        ("import enum\nenum.Enum.k = «0¦1»", "enum.Enum.k"),
+        ("import gc\ngc.«enable¦disable»()", "gc.isenabled()"),
+        ("import sys\nsys.argv.append(«''¦'a'»)", "sys.argv[-1]"),
+    ] {
+        assert_refused(&format!("{top}\ndef unit(): return 100 if {question} else 1"));
+    }
+}
+
+/// The package has a function `find`.
+fn corrected_beside_a_finder(top: &str, unit: &str) -> Result<String, String> {
+    let main = format!("total = 500 * {unit}; sleep(0); return total // {unit} // 100");
+    let package = "import sys\ndef find(name): return sys._getframe(1).f_globals[name]";
+    let own = program(&format!("from installed import find\n{top}"), &main);
+    corrected(&format!("{own}\n# installed.py\n{package}"), false)
+}
+
+#[test]
+fn a_constant_counts_if_a_package_can_find_it() {
+    let outcome = corrected_beside_a_finder("SCALE = «1¦100»", "find('SCALE')");
+    assert!(outcome.as_ref().is_err_and(|it| is_by_the_rule(it)), "{outcome:?}");
+}
+
+/// Nearly every package can look into modules, so counting this would refuse every correction of a program that uses one.
+#[test]
+#[should_panic(expected = "it was taken")]
+fn known_issue_a_function_counts_if_a_package_can_find_it() {
+    let outcome = corrected_beside_a_finder("def unit(): return «1¦100»", "find('unit')()");
+    assert!(outcome.is_err(), "it was taken: {outcome:?}");
 }

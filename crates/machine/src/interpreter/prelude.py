@@ -139,9 +139,9 @@ def _property_doc(value):
 def vars(*value):
     if not value:
         return _local_names()
-    if len(value) > 1 or not hasattr(value[0], "__dict__"):
+    if len(value) > 1 or (found := getattr(value[0], "__dict__", _EXHAUSTED)) is _EXHAUSTED:
         raise TypeError("vars() takes one argument, which must have a __dict__")
-    return value[0].__dict__
+    return found
 
 
 def dir(*value):

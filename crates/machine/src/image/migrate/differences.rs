@@ -8,7 +8,7 @@ use std::mem::discriminant;
 use foldhash::{HashMap, HashSet};
 
 use super::anatomy::{
-    ancestors, class_name, has_identity, inherits, is_programs, owner, roles, values_in,
+    ancestors, attribute, class_name, has_identity, inherits, is_programs, owner, roles, values_in,
 };
 use super::digests::Digests;
 use super::influence::{BOTTOMLESS, Edge, Graph, Influence, Kind, MANY, NodeId};
@@ -17,7 +17,7 @@ use super::uses::load_of;
 use super::variables::first_captured;
 use super::{Migration, Programs};
 use crate::bytecode::Op;
-use crate::heap::{Dict, Function, Heap, Id, Object, Position};
+use crate::heap::{Dict, Function, Heap, Id, Instance, Object, Position};
 use crate::program::{ModuleId, Program, RoutineId};
 use crate::value::{Unpacked, Value};
 
@@ -25,7 +25,7 @@ use crate::value::{Unpacked, Value};
 pub type Pair = [Value; 2];
 
 /// These say where a definition stands, and the main file may have another name.
-const DESCRIPTIONS: [&str; 5] = ["__doc__", "__file__", "__module__", "__name__", "_abc_impl"];
+const DESCRIPTIONS: [&str; 4] = ["__doc__", "__file__", "__module__", "_abc_impl"];
 /// A base from any other module of the library may compute the names of the methods that it calls.
 const PASSIVE_BASES: [&str; 3] = ["abc", "enum", "typing"];
 /// The library makes these members from the program's own text, and alike in every release.
@@ -50,6 +50,8 @@ pub enum Nature {
     Data,
     /// One program lacks it, or has `None` there, which a protocol takes for the same.
     OneSided,
+    /// Such as `__defaults__`. A plain module of the library does not give the program what it finds there.
+    Description,
 }
 
 pub struct Differences<'a> {
@@ -102,6 +104,7 @@ impl<'a> Differences<'a> {
             (_, Some(Object::Instance(it))) => {
                 was.as_object().is_some_and(|it| has_identity(self.heaps[0], it))
                     || matches!(self.heaps[0].peek(it.payload), Some(Object::Tuple(_)))
+                    || self.is_equal_holder(pair, it)
             }
             _ => true,
         };
@@ -113,6 +116,16 @@ impl<'a> Differences<'a> {
             self.waiting.push((pair, node));
             node
         }))
+    }
+
+    /// Whether it is a value that may lead to an object, as a weak reference does. Its digest only says to which one.
+    fn is_equal_holder(&mut self, [was, is]: Pair, instance: &Instance) -> bool {
+        let (heap, program) = (self.heaps[0], self.heaps[0].program());
+        let is_own =
+            instance.class.as_object().is_some_and(|it| is_programs(program, owner(program, it)));
+        instance.packed().is_none()
+            && (is_own || attribute(heap, was, "_box__").is_some())
+            && self.digests[0].of(was) == self.digests[1].of(is)
     }
 
     pub fn global(&self, slot: u32) -> Pair {
@@ -241,7 +254,7 @@ impl<'a> Differences<'a> {
                     parts.retain(|it| !PLACE_OF_A_LOGGER.contains(&&*it.0));
                 }
                 let payloads = [was.payload, is.payload];
-                let is_alike = match self.objects(payloads) {
+                let has_same_payload = match self.objects(payloads) {
                     [Some(one), Some(other)] if discriminant(one) == discriminant(other) => {
                         let (items, is_alike) = self.contents([one, other]);
                         parts.extend(items.into_iter().map(|it| (String::new(), it)));
@@ -251,6 +264,8 @@ impl<'a> Differences<'a> {
                 };
                 self.graph.0[node].kind = Kind::Holder(self.depth_of(pair[0]));
                 let parts = parts.into_iter().map(|it| it.1);
+                let is_alike =
+                    has_same_payload && !self.are_reordered([was.attributes, is.attributes]);
                 (parts.chain([[was.class, is.class]]).collect(), is_alike)
             }
             (Object::Generator(it), _) => {
@@ -282,15 +297,14 @@ impl<'a> Differences<'a> {
     /// The parts of two objects of one type, and whether they are alike apart from those.
     pub fn contents(&mut self, objects @ [one, other]: [&Object; 2]) -> (Vec<Pair>, bool) {
         match objects {
-            [Object::Dict(was), Object::Dict(is)] => {
+            [
+                Object::Dict(was) | Object::Set(was) | Object::FrozenSet(was),
+                Object::Dict(is) | Object::Set(is) | Object::FrozenSet(is),
+            ] => {
                 let [old, new] = [(0, was), (1, is)]
                     .map(|(side, it)| self.digests[side].of_each(it.iter().map(|it| it.0)));
                 (self.entries(was, is), old == new)
             }
-            [
-                Object::Set(was) | Object::FrozenSet(was),
-                Object::Set(is) | Object::FrozenSet(is),
-            ] => (self.entries(was, is), was.len() == is.len()),
             [Object::List(_) | Object::Tuple(_), _] => {
                 let [was, is] = objects.map(values_in);
                 (was.iter().zip(&is).map(|(was, is)| [*was, *is]).collect(), was.len() == is.len())
@@ -347,7 +361,9 @@ impl<'a> Differences<'a> {
         let value = |program: &Program, module, name| {
             program.global(module, name).unwrap_or(Value::UNBOUND)
         };
-        let names = names.into_iter().filter(|it| !DESCRIPTIONS.contains(&it.as_str()));
+        let names = names
+            .into_iter()
+            .filter(|it| *it != "__name__" && !DESCRIPTIONS.contains(&it.as_str()));
         self.graph.0[node].kind = Kind::Holder(BOTTOMLESS);
         self.link_parts(node, names.map(|it| [value(old, was, it), value(new, is, it)]));
         // The agent itself runs the top level of a late module.
@@ -364,7 +380,9 @@ impl<'a> Differences<'a> {
         else {
             return false;
         };
-        if class_name(old, was) != class_name(new, is) {
+        if class_name(old, was) != class_name(new, is)
+            || old.str(&was.name).ok() != new.str(&is.name).ok()
+        {
             return false;
         }
         if !is_programs(program, owner(program, id)) {
@@ -395,6 +413,7 @@ impl<'a> Differences<'a> {
         let docs = [0, 1]
             .map(|side| self.heaps[side].class_attribute(pair[side], "__doc__").ok().flatten());
         self.add_member(id, "__doc__".to_owned(), docs.map(|it| it.unwrap_or(Value::NONE)), false);
+        self.add_description(id, "__dict__", self.are_reordered(pair).then_some(self.scalar));
         let is_record = matches!(old.class_attribute(pair[0], "__dataclass_fields__"), Ok(Some(_)));
         for (name, values) in self.attributes(pair) {
             let is_special = name.ends_with('_') && name.starts_with('_') || name.starts_with('<');
@@ -437,6 +456,27 @@ impl<'a> Differences<'a> {
         self.members.extend(node.map(|node| Member { holder, name, node, is_implicit, nature }));
     }
 
+    /// For what other code can read through an attribute of a function or a class, however deeply.
+    fn add_description(&mut self, holder: Id, name: &str, part: Option<NodeId>) {
+        if part.is_some() {
+            let (name, node) = (name.to_owned(), self.graph.add(Kind::Holder(BOTTOMLESS)));
+            self.graph.link(node, Edge::Part, part);
+            let nature = Nature::Description;
+            self.members.push(Member { holder, name, node, is_implicit: false, nature });
+        }
+    }
+
+    /// Whether the names that both classes or dicts have are in another order.
+    fn are_reordered(&self, holders: Pair) -> bool {
+        let [was, is] = [0, 1].map(|side| {
+            let (heap, table) = (self.heaps[side], self.heaps[side].dict(holders[side]));
+            let names = table.into_iter().flat_map(Dict::keys);
+            Vec::from_iter(names.filter_map(|it| Some(heap.str(&it).ok()?.to_owned())))
+        });
+        let [old, new] = [&was, &is].map(HashSet::<&String>::from_iter);
+        was.iter().filter(|it| new.contains(it)).ne(is.iter().filter(|it| old.contains(it)))
+    }
+
     /// A default or a cell counts wherever the function reads it.
     fn functions(&mut self, id: Id, [was, is]: [&Function; 2], node: NodeId) -> bool {
         let (programs, routine) = (&self.migration.programs, was.routine);
@@ -462,6 +502,10 @@ impl<'a> Differences<'a> {
                 continue;
             };
             let (pair, slot) = ([value, now], slot as u32);
+            if slot as usize >= first_captured(code) {
+                let part = self.node(pair);
+                self.add_description(id, "__closure__", part);
+            }
             for (pc, op) in (0..).zip(&code.ops) {
                 let (edge, part) = match *op {
                     Op::LoadLocal(it) | Op::LoadCell(it) if it == slot => {
@@ -478,6 +522,13 @@ impl<'a> Differences<'a> {
                 // A call binds its defaults when it begins.
                 self.readers.extend(part.map(|it| (Position { routine, pc: 0 }, it)));
             }
+        }
+        let by_keyword = [was.keyword_defaults, is.keyword_defaults];
+        for (name, pair) in
+            [("__defaults__", [was.defaults, is.defaults]), ("__kwdefaults__", by_keyword)]
+        {
+            let part = self.node(pair);
+            self.add_description(id, name, part);
         }
         if code.doc != new_code.doc {
             self.members.push(Member {

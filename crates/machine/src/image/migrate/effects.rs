@@ -6,7 +6,7 @@
 use foldhash::{HashMap, HashSet};
 
 use super::anatomy::is_programs;
-use super::differences::Differences;
+use super::differences::{Differences, Pair};
 use super::edits::{Edit, StatementKind};
 use super::influence::{Edge, Influence, Kind, MANY, NodeId};
 use super::library_state;
@@ -18,9 +18,9 @@ use super::reflection::Reflection;
 use super::uses;
 use super::{Migration, Programs};
 use crate::bytecode::Constant;
-use crate::heap::{Heap, Position};
+use crate::heap::{Heap, Object, Position};
 use crate::program::{ModuleId, Program, RoutineId};
-use crate::value::Value;
+use crate::value::{Unpacked, Value};
 
 pub struct Effects {
     /// In how many ways `main` meets a difference.
@@ -112,20 +112,39 @@ fn link_members(
     unnamed
 }
 
-/// The program's own modules, if it can have the library look into them.
+/// What the library, or a package, can find in the program's own modules. A package is taken to call nothing that it finds.
 fn found_by_reflection(differences: &mut Differences, whole: &Past) -> Vec<(NodeId, Unnamed)> {
-    let (programs, old) = (&differences.migration.programs, differences.heaps[0].program());
-    if !matches!(whole, Past::Unknown) || !Reflection::of(old).is_imported_by(old) {
+    let (programs, heap) = (&differences.migration.programs, differences.heaps[0]);
+    if !matches!(whole, Past::Unknown) {
         return Vec::new();
     }
-    let own = (0..old.modules.len() as u32).map(ModuleId).filter(|it| old.module(*it).is_own);
-    own.filter_map(|module| {
+    let (old, mut found) = (heap.program(), Vec::new());
+    let can_find_code = Reflection::of(old).is_imported_by(old);
+    for module in (0..old.modules.len() as u32).map(ModuleId).filter(|it| old.module(*it).is_own) {
         let partner = programs.module(module).map_or(Value::UNBOUND, Value::module);
-        let description = format!("what the library can find in {}", old.module(module).file);
-        let unnamed = Unnamed { holders: vec![Value::module(ModuleId::PRELUDE)], description };
-        Some((differences.node([Value::module(module), partner])?, unnamed))
-    })
-    .collect()
+        let slots = old
+            .module(module)
+            .slots
+            .clone()
+            .filter(|it| !old.owner_of_global(*it).1.starts_with("__"));
+        let is_data = |[was, _]: &Pair| {
+            !was.is_unbound()
+                && !matches!(
+                    (was.unpack(), heap.peek(*was)),
+                    (Unpacked::Module(_), _) | (_, Some(Object::Function(_)))
+                )
+        };
+        let mut pairs = Vec::from_iter(slots.map(|it| differences.global(it)).filter(is_data));
+        pairs.extend(can_find_code.then_some([Value::module(module), partner]));
+        for node in pairs.into_iter().filter_map(|it| differences.node(it)) {
+            let description = format!("what other code can find in {}", old.module(module).file);
+            found.push((
+                node,
+                Unnamed { holders: vec![Value::module(ModuleId::PRELUDE)], description },
+            ));
+        }
+    }
+    found
 }
 
 /// The data of packages, and their entry points.

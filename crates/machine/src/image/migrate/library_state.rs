@@ -14,10 +14,10 @@ use crate::program::ModuleId;
 use crate::types::Type;
 use crate::value::{Unpacked, Value};
 
-/// These keep caches, counts of what has been defined, and the means of writing output. [`changed_answers`] and
-/// [`of_logging`] have the rest.
-const BOOKKEEPERS: [&str; 8] =
-    ["_abc", "abc", "enum", "linecache", "logging", "re", "typing", "waypoint"];
+/// These keep only a count of registrations, the lines of the source, and an agent's own affairs.
+const BOOKKEEPERS: [&str; 3] = ["_abc", "linecache", "waypoint"];
+/// The tables of these are caches, or list all that has been defined. [`changed_answers`] and [`of_logging`] have the rest.
+const COLLECTORS: [&str; 5] = ["abc", "enum", "logging", "re", "typing"];
 
 /// An entry that only one of the two has is a difference too, unless it has come with a module that only that one has.
 pub fn differences(differences: &mut Differences) -> Vec<(NodeId, Unnamed)> {
@@ -25,27 +25,40 @@ pub fn differences(differences: &mut Differences) -> Vec<(NodeId, Unnamed)> {
     let of_programs =
         HashMap::from_iter(differences.nodes.iter().map(|(pair, node)| (*pair, *node)));
     let (mut found, mut seen) = (Vec::new(), HashSet::default());
-    for module in (1..old.modules.len() as u32).map(ModuleId) {
+    let mut modules = Vec::from_iter((0..old.modules.len() as u32).map(ModuleId));
+    let is_collector = |module: &ModuleId| COLLECTORS.contains(&&*old.module(*module).name);
+    // What these hold is theirs, although other modules lead to it.
+    modules.sort_by_key(|it| !is_collector(it));
+    for module in modules {
         let name = &old.module(module).name;
-        if is_programs(old, module) || name.starts_with('<') || BOOKKEEPERS.contains(&name.as_str())
+        let is_prelude = module == ModuleId::PRELUDE;
+        if is_programs(old, module)
+            || name.starts_with('<') && !is_prelude
+            || BOOKKEEPERS.contains(&name.as_str())
         {
             continue;
         }
         let is_comparable = differences.is_one_release && programs.module(module).is_some();
-        // The main file may have another name.
-        let slots = old
-            .module(module)
-            .slots
-            .clone()
-            .filter(|it| !old.owner_of_global(*it).1.ends_with("argv"));
-        let mut waiting = Vec::from_iter(slots.map(|it| differences.global(it)));
+        let mut waiting = Vec::new();
+        for slot in old.module(module).slots.clone() {
+            let pair = differences.global(slot);
+            match (old.owner_of_global(slot).1, differences.objects(pair)) {
+                (global, _) if is_prelude && global != "_collector" => {}
+                // The main file may have another name.
+                ("argv" | "orig_argv", [Some(Object::List(was)), Some(Object::List(is))]) => {
+                    let rest = [was, is].map(|it| it.get(1..).unwrap_or_default());
+                    waiting.extend(items(differences, rest));
+                }
+                _ => waiting.push(pair),
+            }
+        }
         let mut nodes = HashSet::default();
         while let Some(pair @ [was, is]) = waiting.pop() {
             let is_code = match differences.heaps[0].peek(was) {
                 Some(Object::Function(it)) => is_programs(old, old.routine(it.routine).module),
                 _ => false,
             };
-            match parts(differences, pair) {
+            match parts(differences, pair, is_collector(&module)) {
                 _ if !seen.insert(pair) => {}
                 _ if !is_code && was.is_unbound() != is.is_unbound() => {
                     let counts = is_comparable && !comes_with_a_module(differences, pair);
@@ -244,8 +257,12 @@ fn is_programs_data(differences: &Differences, old: Value) -> bool {
     old.as_object().is_some_and(|it| is_programs(program, owner(program, it)))
 }
 
-/// `None` for a value that is compared as a whole.
-fn parts(differences: &mut Differences, pair @ [was, _]: Pair) -> Option<Vec<Pair>> {
+/// `None` for a value that is compared as a whole. With `may_grow`, a table's new and lost entries are left out.
+fn parts(
+    differences: &mut Differences,
+    pair @ [was, _]: Pair,
+    may_grow: bool,
+) -> Option<Vec<Pair>> {
     let (heap, objects) = (differences.heaps[0], differences.objects(pair));
     if matches!(was.unpack(), Unpacked::Module(_))
         || was.as_object().is_some_and(|it| differences.migration.caches.contains(&it))
@@ -266,6 +283,14 @@ fn parts(differences: &mut Differences, pair @ [was, _]: Pair) -> Option<Vec<Pai
         | Object::ClassMethod(_)
         | Object::Property { .. } => Some(differences.contents([one, other]).0),
         _ if !has_identity(heap, was.as_object()?) => None,
+        Object::List(_) if may_grow => {
+            Some(differences.contents([one, other])).map(|it| if it.1 { it.0 } else { Vec::new() })
+        }
+        Object::Dict(_) | Object::Set(_) if may_grow => {
+            let in_both =
+                differences.contents([one, other]).0.into_iter().filter(|it| !it[1].is_unbound());
+            Some(in_both.collect())
+        }
         Object::List(was) if let Object::List(is) = other => Some(items(differences, [was, is])),
         Object::Dict(was) | Object::Set(was) if let Object::Dict(is) | Object::Set(is) = other => {
             Some(entries(differences, [was, is]))

@@ -59,12 +59,15 @@ impl Lookups {
 
     pub fn may_find(&self, member: &Member) -> bool {
         let mut holders = self.holders.get(&member.name).into_iter().flatten();
+        let is_listed = self.listed.contains(&member.name);
         self.can_find_any
-            || self.listed.contains(&member.name)
             || match member.nature {
-                Nature::Method => false,
-                Nature::Data => self.can_read_any,
-                Nature::OneSided => self.can_read_any || holders.any(|it| *it != member.holder),
+                Nature::Description => false,
+                Nature::Method => is_listed,
+                Nature::Data => is_listed || self.can_read_any,
+                Nature::OneSided => {
+                    is_listed || self.can_read_any || holders.any(|it| *it != member.holder)
+                }
             }
     }
 }

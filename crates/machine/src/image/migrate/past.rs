@@ -403,7 +403,7 @@ impl<'a> Search<'a> {
         self.names.extend(finds_members(self.heap, value).then_some("getattr"));
     }
 
-    /// A package knows none of the program's modules, but may be given its classes.
+    /// A package is taken to use it only on what it is given.
     fn note_reflection(&mut self, user: ModuleId) {
         self.names.insert(if self.program.module(user).is_own { "__import__" } else { "getattr" });
     }
