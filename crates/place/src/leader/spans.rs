@@ -15,8 +15,8 @@ use std::collections::BTreeMap;
 
 use crate::ids::Timestamp;
 use crate::step::{
-    FOLLOWED_LEAD_MAX_MICROS, LEAD_MAX_MICROS, Readings, TimeTicket, WIDTH_MAX_MICROS,
-    WIDTH_MIN_MICROS,
+    FOLLOWED_LEAD_MAX_MICROS, LEAD_MAX_MICROS, Readings, STEPS_LEAD_MAX_MICROS, TimeTicket,
+    WIDTH_MAX_MICROS, WIDTH_MIN_MICROS,
 };
 
 /// Beyond this many the oldest are merged, which can only make a step run again.
@@ -77,8 +77,10 @@ impl Spans {
 
     /// For a transaction block that has outrun its ticket. Returns the width of its next, and whether it is wide.
     pub fn widen_for_block(&mut self, needed_micros: u64) -> (u64, bool) {
-        let (width, is_wide) =
-            (needed_micros + needed_micros / 2, needed_micros > NARROW_MAX_MICROS);
+        let (width, is_wide) = (
+            (needed_micros + needed_micros / 2).min(STEPS_LEAD_MAX_MICROS),
+            needed_micros > NARROW_MAX_MICROS,
+        );
         if !is_wide {
             self.blocks_width_micros = self.blocks_width_micros.max(width);
         }
@@ -144,6 +146,10 @@ impl Spans {
     pub fn end_of_other(&self, readings: Readings) -> Option<Timestamp> {
         let (first, span) = self.claimed.range(..=readings.last).next_back()?;
         (*first != readings.ticket.first && span.last >= readings.ticket.first).then_some(span.last)
+    }
+
+    pub fn end(&self) -> Option<Timestamp> {
+        self.claimed.last_key_value().map(|(_, span)| span.last)
     }
 
     /// Whether all these times are the step's own.

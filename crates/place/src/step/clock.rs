@@ -95,7 +95,7 @@ pub struct AgentClock {
 impl AgentClock {
     /// The width that a transaction block needs, if it has outrun its ticket. A loop that only waits for the time needs none.
     pub(super) fn wanted_width_micros(&self, ticket: TimeTicket) -> Option<u64> {
-        let has_outrun = self.taken_micros > ticket.last.0 - ticket.first.0 + 1;
+        let has_outrun = self.taken_micros > ticket.last.0 + 1 - ticket.first.0;
         let is_polling = self.runs_by_fuel || self.taken_micros > STEPS_LEAD_MAX_MICROS;
         (has_outrun && !is_polling).then_some(self.taken_micros)
     }

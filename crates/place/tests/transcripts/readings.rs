@@ -326,3 +326,21 @@ fn later_blocks_get_the_time_that_one_has_needed() {
     assert_eq!(run_blocks(&mut world, 5), 1);
     assert_eq!(result(&world.finish()), json!(100));
 }
+
+#[test]
+fn a_block_waits_for_the_times_that_a_long_step_has_taken() {
+    let main = "
+def take():
+    times = [now() for _ in range(300_000)]
+    stock.put('taken', 1)
+    return times[-1]
+def main():
+    taker = spawn(take); sleep(0)
+    with rebind('r').transaction() as db: db.execute('a')
+    [time] = stamp(1)
+    return time > taker.join()
+";
+    let mut world = transacting(&[STAMPING_BLOCK, main].concat());
+    assert_eq!(run_blocks(&mut world, 2), 1);
+    assert_eq!(result(&world.finish()), json!(true));
+}

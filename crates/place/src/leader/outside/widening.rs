@@ -12,9 +12,11 @@ impl Leader {
         let (width_micros, is_wide) = self.clock.spans.widen_for_block(needed_micros);
         self.dispatcher.calls.entry(id).and_modify(|it| it.width_micros = width_micros);
         let tenant = Tenant::of(&self.pending(id).call.launch);
-        let at = match is_wide {
-            true => self.clock.reruns.plan(now, tenant, Runner::Block(id), now, width_micros),
-            false => now,
+        let at = match self.clock.end_of_taken_times().or(is_wide.then_some(now)) {
+            Some(earliest) => {
+                self.clock.reruns.plan(now, tenant, Runner::Block(id), earliest, width_micros)
+            }
+            None => now,
         };
         self.run_block_again(id, at);
     }
