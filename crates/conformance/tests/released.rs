@@ -27,6 +27,7 @@ const OPTIONAL_PRELUDE_NAMES: &[&str] = &[
     "_files_with",
     "_has_lost_a_payload",
     "_list_after",
+    "_listed_value",
     "_needs_init",
     "_readings_differ",
     "_sorting",

@@ -25,6 +25,7 @@ for tools in [Tools()] * 3:
     print(tools.loads(tools.dumps([1])), tools.are_equal("a", "a"), tools.is_collecting(), tools.thread() > 0, len(tools.copy_context()) < 9)
 
 print([name for name, it in vars(math).items() if callable(it)][:12])
+print([name for name in dir(math) if callable(getattr(math, name))][:3])
 
 
 @dataclasses.dataclass(order=True, frozen=True)

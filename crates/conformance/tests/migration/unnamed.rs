@@ -243,3 +243,21 @@ fn known_issue_a_function_counts_if_a_package_can_find_it() {
     let outcome = corrected_beside_a_finder("def unit(): return «1¦100»", "find('unit')()");
     assert!(outcome.is_err(), "it was taken: {outcome:?}");
 }
+
+#[test]
+fn showing_an_object_counts_if_its_class_can_keep_what_it_shows() {
+    let class = "seen = []\nclass Unit:\n    def __init__(self, k): self.k = k\n    def __str__(self): seen.append(self.k); return ''";
+    assert_refused(&format!(
+        "{class}\nF = Unit(«1¦100»)\ndef unit():\n    print(F)\n    return seen.pop()"
+    ));
+}
+
+#[test]
+fn a_logger_is_known_by_its_name_under_any_main_file() {
+    let top = "import logging\nlogging.getLogger('a').setLevel(10)\nlogging.getLogger('a.x'), logging.getLogger('b.x')";
+    assert_refused(&format!(
+        "{top}\nLOG = logging.getLogger(«'a.x'¦'b.x'»)\ndef unit(): return LOG.getEffectiveLevel()"
+    ));
+    let top = "import logging\nlogging.getLogger(__name__).getChild('k').setLevel(20)";
+    accepts("2", &program(top, "sleep(0); return «1¦2»"));
+}

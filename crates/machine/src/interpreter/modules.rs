@@ -178,6 +178,16 @@ impl Machine {
         {
             return Ok(Found::Value(Value::module(inner)));
         }
+        // `dir` lists these, so a loop over its names must get past them.
+        if LOADER_ATTRIBUTES.contains(&name)
+            && name != "__builtins__"
+            && self.program().is_built_after_0_4()
+            && module.origin != Origin::Program
+            && crate::cpython::members_of_module(&module.name).split(' ').any(|it| it == name)
+        {
+            let arguments = vec![object, self.heap.new_str(name)?];
+            return Ok(Found::Computed { function: self.helper("_listed_value")?, arguments });
+        }
         if let Some(function) = self.global_by_name(id, "__getattr__")? {
             return Ok(Found::Computed { function, arguments: vec![self.heap.new_str(name)?] });
         }

@@ -6,6 +6,7 @@ use utoipa::ToSchema;
 use waypoint_machine::{Answer, Problem};
 
 use crate::common::encoding;
+use crate::common::version::VERSION_16;
 use crate::ids::Name;
 
 /// What an input counts for besides its text.
@@ -55,6 +56,22 @@ pub struct Divergence {
     pub lost: u64,
     /// Transactions that the database has and the cluster knows nothing of, so that agents may make them again.
     pub repeated: u64,
+}
+
+impl BlockStart {
+    /// Ends the seed of a block that was rehearsed in format 16 or later. Its replay must keep to the same rules.
+    const MARK: &[u8; 8] = b"format16";
+
+    pub(crate) fn new(resource: Name, mut seed: [u8; 32], version: u8) -> BlockStart {
+        if version >= VERSION_16 {
+            seed[24..].copy_from_slice(Self::MARK);
+        }
+        BlockStart { resource, seed }
+    }
+
+    pub(crate) fn is_of_format_16(&self) -> bool {
+        self.seed.ends_with(Self::MARK)
+    }
 }
 
 impl Receipt {

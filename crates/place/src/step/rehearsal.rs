@@ -111,7 +111,7 @@ impl Script {
         isolation: Isolation,
         mut step: AgentStep,
     ) -> Script {
-        let block = Some(BlockStart { resource, seed: step.seed });
+        let block = Some(BlockStart::new(resource, step.seed, step.directory.cluster_version));
         let receipt = Arc::new(Receipt { key, block, ..Receipt::default() });
         step.resident.wait = Wait::Over(Wakeup::Receipt(receipt.clone()));
         // A block cannot use them, and a copy would keep their old rows in memory.

@@ -1,8 +1,10 @@
 //! A keyword keeps its subclass of `str` only once no agent can hop to a node of release 0.4, which would not find such a key.
 
 use serde_json::json;
+use waypoint_place::outside::AttemptResult;
 use waypoint_place::{Limits, VERSION, VERSION_15};
 
+use crate::databases::transacting;
 use crate::world::{World, result};
 
 #[test]
@@ -22,4 +24,25 @@ def main():
         world.launch(Limits::default(), source);
         assert_eq!(result(&world.finish()), json!(vec![(5, class); 3]));
     }
+}
+
+#[test]
+fn a_block_is_replayed_as_it_was_rehearsed_although_the_upgrade_is_final_by_then() {
+    let mut world = transacting(
+        "
+class Name(str): pass
+def main():
+    for _ in range(2):
+        with rebind('r').transaction() as db:
+            name = type(*dict(**{Name('rate'): 5})).__name__
+            db.execute(name)
+    return name
+",
+    );
+    for version in [VERSION_15, VERSION] {
+        let (exchange, receipt, _) = world.transact(1);
+        world.edit_directory(|it| it.cluster_version = version);
+        world.report(&exchange, AttemptResult::Ended(receipt.into()));
+    }
+    assert_eq!(result(&world.finish()), json!("str"));
 }

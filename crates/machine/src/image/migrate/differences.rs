@@ -12,6 +12,7 @@ use super::anatomy::{
 };
 use super::digests::Digests;
 use super::influence::{BOTTOMLESS, Edge, Graph, Influence, Kind, MANY, NodeId};
+use super::library_state::name_of;
 use super::operands::meanings;
 use super::uses::load_of;
 use super::variables::first_captured;
@@ -252,6 +253,9 @@ impl<'a> Differences<'a> {
                 let mut parts = self.attributes([was.attributes, is.attributes]);
                 if inherits(old, was.class, "Logger") {
                     parts.retain(|it| !PLACE_OF_A_LOGGER.contains(&&*it.0));
+                    if name_of(self.heaps, 0, pair[0]) != name_of(self.heaps, 1, pair[1]) {
+                        return false;
+                    }
                 }
                 let payloads = [was.payload, is.payload];
                 let has_same_payload = match self.objects(payloads) {

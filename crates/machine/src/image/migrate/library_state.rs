@@ -245,11 +245,12 @@ fn loggers(heaps: [&Heap; 2], side: usize) -> impl Iterator<Item = (String, Valu
 }
 
 /// The main file may have another name, and a logger may have either by `__name__` or by a literal.
-fn name_of(heaps: [&Heap; 2], side: usize, logger: Value) -> String {
+pub fn name_of(heaps: [&Heap; 2], side: usize, logger: Value) -> String {
     let name = attribute(heaps[side], logger, "name").unwrap_or(Value::NONE);
     let name = heaps[side].str(&name).unwrap_or_default();
-    let is_main = heaps.iter().any(|it| it.program().module(it.program().main).name == name);
-    if is_main { "__main__" } else { name }.to_owned()
+    let (first, rest) = name.split_at(name.find('.').unwrap_or(name.len()));
+    let is_main = heaps.iter().any(|it| it.program().module(it.program().main).name == first);
+    [if is_main { "__main__" } else { first }, rest].concat()
 }
 
 fn is_programs_data(differences: &Differences, old: Value) -> bool {

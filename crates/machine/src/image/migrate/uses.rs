@@ -38,6 +38,8 @@ pub fn add_all(differences: &mut Differences, whole: &Past) -> HashMap<String, N
     let mut uses = Uses {
         failures: Failures::of(differences.heaps[0], whole),
         may_read_output: may_read_output(old),
+        has_own_formats: own_routines(old)
+            .any(|it| matches!(&*old.routine(it).code.name, "__str__" | "__repr__" | "__format__")),
         differences,
         names: HashMap::default(),
     };
@@ -52,6 +54,8 @@ struct Uses<'d, 'a> {
     /// Where one is fatal, no agent has got past a read of a key, or of a global, that only the new code has.
     failures: Failures<'a>,
     may_read_output: bool,
+    /// Whether showing an object can run the program's code.
+    has_own_formats: bool,
 }
 
 impl Uses<'_, '_> {
@@ -73,7 +77,11 @@ impl Uses<'_, '_> {
                         Shown::Printed => !self.may_read_output,
                         Shown::Raised => self.failures.is_fatal(at),
                     };
-                    if is_repeat || only_shown(outline, pc).is_some_and(is_unread) {
+                    let held = self.differences.heaps[0].peek(old.globals[slot as usize]);
+                    let may_run_code =
+                        self.has_own_formats && !matches!(held, None | Some(Object::Str { .. }));
+                    if is_repeat || !may_run_code && only_shown(outline, pc).is_some_and(is_unread)
+                    {
                         continue;
                     }
                 }
