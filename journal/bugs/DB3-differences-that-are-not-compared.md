@@ -21,7 +21,7 @@ The seed was missed because the walk of the library's state compared only the pa
 
 **Cost.** A changed setting of `logging` needs `--keep-values` even if the program never reads its log.
 
-**Entries that only one version has** in a table of the library, such as a dialect of `csv`, were still no difference. Now they are one, unless they belong to a module of the library that only that version imports.
+**Entries that only one version has** in a table of the library, such as a dialect of `csv`, were still no difference. Now they are one, if both versions import the same modules of the library. We first tried to tell which entries an import had brought, but the stand-ins that `os` caches then refused harmless imports.
 So are a logger that only one version has set up, and a registration between two classes of the library. `a_correction_may_import_the_library` shows that a new import stays free.
 
 **More differences that were not compared.** We ran the property test on 1,700 more seeds with 30 more ways, and tried 100 programs that each hide one difference. These were taken, and gave a mixture:

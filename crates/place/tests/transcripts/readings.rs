@@ -311,7 +311,8 @@ def main():
     children = [spawn(stamp, COUNT), spawn(stamp, COUNT), spawn(visit), spawn(stamp, COUNT)]
     return len({it for child in children for it in child.join()})
 ";
-    for (count, reruns) in [(4, 0), (5, 3), (20, 3), (500, 3), (3000, 3), (90_000, 3)] {
+    // Beside the widest tickets, a block may get one with no time at all, and so run a third time.
+    for (count, reruns) in [(4, 0), (5, 3), (20, 3), (500, 3), (3000, 3), (90_000, 4)] {
         let mut world =
             transacting(&[STAMPING_BLOCK, &main.replace("COUNT", &count.to_string())].concat());
         assert_eq!(run_blocks(&mut world, 3), reruns, "{count} readings");

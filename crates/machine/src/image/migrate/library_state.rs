@@ -9,9 +9,9 @@ use super::anatomy::{attribute, has_identity, inherits, is_programs, owner};
 use super::differences::{Differences, Pair};
 use super::effects::Unnamed;
 use super::influence::NodeId;
+use crate::bytecode::Origin;
 use crate::heap::{Dict, Heap, Id, Object};
-use crate::program::ModuleId;
-use crate::types::Type;
+use crate::program::{ModuleId, Program};
 use crate::value::{Unpacked, Value};
 
 /// These keep only a count of registrations, the lines of the source, and an agent's own affairs.
@@ -19,12 +19,17 @@ const BOOKKEEPERS: [&str; 3] = ["_abc", "linecache", "waypoint"];
 /// The tables of these are caches, or list all that has been defined. [`changed_answers`] and [`of_logging`] have the rest.
 const COLLECTORS: [&str; 5] = ["abc", "enum", "logging", "re", "typing"];
 
-/// An entry that only one of the two has is a difference too, unless it has come with a module that only that one has.
+/// An entry that only one of the two has is a difference too, if both import the same modules of the library. Each import adds some.
 pub fn differences(differences: &mut Differences) -> Vec<(NodeId, Unnamed)> {
     let (programs, old) = (&differences.migration.programs, differences.heaps[0].program());
     let of_programs =
         HashMap::from_iter(differences.nodes.iter().map(|(pair, node)| (*pair, *node)));
     let (mut found, mut seen) = (Vec::new(), HashSet::default());
+    let library = |program: &Program| {
+        let modules = program.modules.iter().filter(|it| it.origin != Origin::Program);
+        HashSet::from_iter(modules.map(|it| it.name.clone()))
+    };
+    let imports_differ = library(old) != library(&programs.new);
     let mut modules = Vec::from_iter((0..old.modules.len() as u32).map(ModuleId));
     let is_collector = |module: &ModuleId| COLLECTORS.contains(&&*old.module(*module).name);
     // What these hold is theirs, although other modules lead to it.
@@ -44,10 +49,14 @@ pub fn differences(differences: &mut Differences) -> Vec<(NodeId, Unnamed)> {
             let pair = differences.global(slot);
             match (old.owner_of_global(slot).1, differences.objects(pair)) {
                 (global, _) if is_prelude && global != "_collector" => {}
+                // Each use of `total_ordering` gives these functions their names.
+                (global, _)
+                    if name == "functools"
+                        && (global == "_convert" || global.contains("_from_")) => {}
                 // The main file may have another name.
                 ("argv" | "orig_argv", [Some(Object::List(was)), Some(Object::List(is))]) => {
                     let rest = [was, is].map(|it| it.get(1..).unwrap_or_default());
-                    waiting.extend(items(differences, rest));
+                    waiting.extend(items(rest));
                 }
                 _ => waiting.push(pair),
             }
@@ -58,10 +67,10 @@ pub fn differences(differences: &mut Differences) -> Vec<(NodeId, Unnamed)> {
                 Some(Object::Function(it)) => is_programs(old, old.routine(it.routine).module),
                 _ => false,
             };
-            match parts(differences, pair, is_collector(&module)) {
+            match parts(differences, pair, imports_differ || is_collector(&module)) {
                 _ if !seen.insert(pair) => {}
                 _ if !is_code && was.is_unbound() != is.is_unbound() => {
-                    let counts = is_comparable && !comes_with_a_module(differences, pair);
+                    let counts = is_comparable && !imports_differ;
                     nodes.extend(counts.then_some(differences.scalar))
                 }
                 _ if is_code
@@ -79,29 +88,6 @@ pub fn differences(differences: &mut Differences) -> Vec<(NodeId, Unnamed)> {
     found
 }
 
-/// For a pair of which only one is bound.
-fn comes_with_a_module(differences: &Differences, pair: Pair) -> bool {
-    let side = usize::from(pair[0].is_unbound());
-    let (heap, other) = (differences.heaps[side], differences.heaps[1 - side].program());
-    let (program, is_module) =
-        (heap.program(), |it: Value| matches!(it.unpack(), Unpacked::Module(_)));
-    let module = match (pair[side].unpack(), heap.peek(pair[side])) {
-        (Unpacked::Module(_), _) => return true,
-        // A package has no table of further globals until one of its modules is imported.
-        (_, Some(Object::Dict(it))) => {
-            return !it.is_empty() && it.iter().all(|it| is_module(it.1));
-        }
-        (_, Some(Object::Function(it))) => Some(program.routine(it.routine).module),
-        (_, Some(Object::Instance(it))) if it.class.as_type() == Some(Type::Module) => return true,
-        (_, Some(Object::Instance(it))) => it.class.as_object().map(|it| owner(program, it)),
-        (_, Some(Object::Class(_))) => pair[side].as_object().map(|it| owner(program, it)),
-        _ => None,
-    };
-    module.is_some_and(|it| {
-        !is_programs(program, it) && other.module_named(&program.module(it).name).is_none()
-    })
-}
-
 /// The keys and values of two dicts or sets of the library. One that the other lacks is paired with nothing.
 fn entries(differences: &mut Differences, tables: [&Dict; 2]) -> Vec<Pair> {
     let (mut by_key, mut all) = (HashMap::default(), Vec::new());
@@ -112,22 +98,14 @@ fn entries(differences: &mut Differences, tables: [&Dict; 2]) -> Vec<Pair> {
             (all[at][0][side], all[at][1][side]) = (key, value);
         }
     }
-    all.retain(|entry| {
-        let is_in_both = !entry[0].iter().any(|it| it.is_unbound());
-        is_in_both || !entry.iter().any(|it| comes_with_a_module(differences, *it))
-    });
+    // An import of the program's own adds an entry to `sys.modules`.
+    all.retain(|[_, values]| !values.iter().any(|it| matches!(it.unpack(), Unpacked::Module(_))));
     all.concat()
 }
 
 /// The same for two lists, by position.
-fn items(differences: &Differences, lists: [&[Value]; 2]) -> Vec<Pair> {
-    let [was, is] = [0, 1].map(|side| {
-        let alone = |item| [0, 1].map(|it| if it == side { item } else { Value::UNBOUND });
-        Vec::from_iter(
-            lists[side].iter().filter(|it| !comes_with_a_module(differences, alone(**it))),
-        )
-    });
-    let at = |at: usize| [&was, &is].map(|all| all.get(at).map_or(Value::UNBOUND, |it| **it));
+fn items([was, is]: [&[Value]; 2]) -> Vec<Pair> {
+    let at = |at: usize| [was, is].map(|all| all.get(at).copied().unwrap_or(Value::UNBOUND));
     (0..was.len().max(is.len())).map(at).collect()
 }
 
@@ -292,7 +270,7 @@ fn parts(
                 differences.contents([one, other]).0.into_iter().filter(|it| !it[1].is_unbound());
             Some(in_both.collect())
         }
-        Object::List(was) if let Object::List(is) = other => Some(items(differences, [was, is])),
+        Object::List(was) if let Object::List(is) = other => Some(items([was, is])),
         Object::Dict(was) | Object::Set(was) if let Object::Dict(is) | Object::Set(is) = other => {
             Some(entries(differences, [was, is]))
         }
