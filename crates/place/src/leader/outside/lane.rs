@@ -38,6 +38,7 @@ pub struct Lane {
     pub slots: Slots,
     /// When each of the host's idle connections to a service became that, as far as the leader can tell.
     idle_connections: Vec<Moment>,
+    last_ending: Option<Moment>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -73,6 +74,7 @@ impl Lane {
             trouble: None,
             slots: Slots::default(),
             idle_connections: Vec::new(),
+            last_ending: None,
         }
     }
 
@@ -150,6 +152,15 @@ impl Lane {
 
     pub fn note_idle_connection(&mut self, now: Moment) {
         self.idle_connections.push(now);
+    }
+
+    pub fn note_ending(&mut self, now: Moment) {
+        self.last_ending = Some(now);
+    }
+
+    /// Whether an attempt has just ended with an answer.
+    pub fn is_busy(&self, now: Moment) -> bool {
+        self.last_ending.is_some_and(|it| now < it + IDLE_TIME_MAX)
     }
 
     /// Returns whether there is one.

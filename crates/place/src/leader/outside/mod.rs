@@ -453,7 +453,10 @@ impl Leader {
         // A wrong guess would waste a turn of the rate.
         let is_ready =
             self.dispatcher.lane(bound.identity).take_idle_connection(now) && rate.is_none();
-        let lacks_mark = (is_marked && !is_ready || is_timed) && version >= VERSION_16;
+        // A transaction would wait for its mark with its locks, which others may want at a busy database.
+        let is_busy = self.dispatcher.lane(bound.identity).is_busy(now);
+        let lacks_mark = (is_marked && !is_ready || is_timed && !is_busy) && version >= VERSION_16;
+        let needs_mark = is_marked || is_timed && version >= VERSION_16;
         let dispatcher = &mut self.dispatcher;
         dispatcher.attempts += 1;
         let only_once = if bound.binding.is_idempotent { 0 } else { Attempt::ONLY_ONCE };
@@ -476,7 +479,7 @@ impl Leader {
         if let Some(rate) = rate {
             dispatcher.turns.entry(resource.clone()).or_default().take(now, rate, attempt);
         }
-        if let Some(id) = call.filter(|_| is_marked && !lacks_mark) {
+        if let Some(id) = call.filter(|_| needs_mark && !lacks_mark) {
             self.change_outside(OutsideChange::Mark(id, attempt));
         }
         let exchange =
