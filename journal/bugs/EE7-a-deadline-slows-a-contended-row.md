@@ -7,4 +7,8 @@ With serializable transactions it was 200 against 620. Without a deadline the tw
 
 **Cause.** Such a transaction now waits for its call's mark just before its commit ([decision 1221](../decisions/1221-a-call-is-marked-when-its-host-is-ready.md)). It holds its locks meanwhile, so a row takes one transaction for each commit of the place.
 
+**Fix.** While attempts at that database have ended in the last 250 ms, a timed transaction is marked when it begins, which costs nothing. Only at a quiet one does it wait for its mark.
+
+**Cost.** [KB23](KB23-a-deadline-waits-for-the-database.md) is open again for transactions that are under way at a busy database.
+
 **Test.** `tests/cases/run EE7`.

@@ -10,4 +10,4 @@
 
 **Tests.** `a_block_times_out_although_its_node_has_died_and_its_database_is_out_of_reach`, in `crates/cli/tests/cluster/deadlines.rs`. In `crates/place/tests/transcripts/deadlines.rs`, `a_transaction_that_has_sent_no_commit_times_out_…` and `a_commit_is_still_settled_…`.
 
-**Cost.** Such a transaction holds its locks for one commit of its place longer.
+**Still open.** To wait for the mark costs a commit of the place, with the locks held. That cut the rate on one row to a quarter, which is EE7. So at a busy database a transaction is marked when it begins, and those under way at a failover still wait.

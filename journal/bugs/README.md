@@ -917,3 +917,21 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [KB13](KB13-leftovers-were-not-marked.md) | Leftovers could come from a step that never took effect, and did not say so |
 | [KB15](KB15-batches-counted-too-few-children.md) | `batches` counted too few failed children in old batches |
 | [KB25b](KB25b-a-frozen-region-slowed-commands.md) | A frozen region slowed commands on other batches |
+| [EC1](EC1-a-burst-stopped-a-large-cluster.md) | A burst of work stopped a cluster of 600 nodes |
+| [EC2](EC2-arriving-agents-killed-a-depots-nodes.md) | Agents that arrived together got a depot's nodes killed for memory |
+| [EC3](EC3-a-backlog-slows-the-busiest-depot.md) | A backlog slows the busiest depot of a large cluster |
+| [ED9](ED9-a-gate-raced-with-its-own-storm.md) | A case's write raced with the load that it sets off |
+| [EE1](EE1-EE2-more-of-retry-code.md) | # EE1 and EE2. `retry --code` refused three harmless corrections, and took four that mixed the programs |
+| [EE1](EE1-a-new-import-is-refused.md) | `retry --code` refuses a correction for a new import |
+| [EE2](EE2-more-differences-that-are-not-compared.md) | `retry --code` misses another logger, the order of attributes, and a printed object |
+| [EE3](EE3-a-label-passes-for-a-notification.md) | A foreign read is refused for a label or a table's rule |
+| [EE4](EE4-a-listed-name-cannot-be-read.md) | A program cannot read all that `dir(math)` lists |
+| [EE4](EE4-a-loop-over-dir-stopped.md) | A loop over `dir(math)` stopped at `__loader__` |
+| [EE5](EE5-a-block-strayed-across-finalize.md) | A block that committed before `upgrade finalize` failed after it |
+| [EE5](EE5-a-block-strays-after-finalize.md) | A block that has committed fails after `upgrade finalize` |
+| [EE6](EE6-a-shared-dict-loses-its-keys-classes.md) | A top-level dict loses the classes of its keys if it is a `__dict__` too |
+| [EE7](EE7-a-deadline-slows-a-contended-row.md) | Transactions with a deadline queue for a row |
+| [EE8](EE8-an-added-zip-file-counts-as-missing.md) | A zip file that the program adds to `sys.path` counts as missing |
+| [EL1](EL1-wide-steps-delay-other-owners.md) | One owner's wide steps delayed another's, even once they were killed |
+| [KB12](KB12-an-old-node-parses-a-bare-text.md) | A node of 0.3 takes a bare text in a read for JSON |
+| [TQ8b](TQ8b-an-overdraft-at-other-places.md) | An agent waited for another owner's overdraft at other places |

@@ -18,7 +18,7 @@ The permission passes through the consent, which only that leader and its host s
 | Always wait for the host. | Built first. It took a third or more off the rate of `POST`s. |
 | **The same, but mark a request at once if an answer has just left a connection idle.** | Chosen. A host that then has none gives the attempt back, and does not connect. |
 
-Only transactions with a deadline are marked. The switch to format 16 marks all those that wait, since any may have sent a commit. After a restore or `accept-loss`, the lack of a mark proves nothing.
+Only transactions with a deadline are marked, and at a busy database that is done when they begin, since they would wait with their locks (EE7). The switch to format 16 marks all those that wait, since any may have sent a commit. After a restore or `accept-loss`, the lack of a mark proves nothing.
 
 ## What it cost
 

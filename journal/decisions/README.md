@@ -465,3 +465,6 @@
 | [1241](1241-a-token-that-is-never-sent.md) | A token that is never sent (not built) |
 | [1260](1260-a-second-reading-of-changed-tests.md) | A second reading of the tests that changed with the fixes of DA1 to DC2 |
 | [1261](1261-judges-for-searches-zones-and-registries.md) | Judges for searches, zones and registries, and stricter old ones |
+| [1200](1200-six-hundred-nodes.md) | Six hundred nodes |
+| [1212](1212-the-limits-at-ten-times.md) | The limits, tried at ten times their size |
+| [1250](1250-names-that-keep-their-class.md) | Names that keep their class |
