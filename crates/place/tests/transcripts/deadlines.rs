@@ -230,6 +230,30 @@ fn a_transaction_that_has_sent_no_commit_times_out_after_a_failover_while_its_da
     }
 }
 
+/// A second block begins as the first ends. Returns whether it has to wait for its mark.
+fn at_a_busy_database() -> (World, bool) {
+    let mut world = transacting(&timed("[block(10), block(10)]"));
+    let (first, receipt, _) = world.transact(7);
+    world.report(&first, AttemptResult::Ended(receipt.into()));
+    let lacks_mark = world.next_unready_exchange().consent.lacks_mark();
+    (world, lacks_mark)
+}
+
+#[test]
+fn a_transaction_at_a_busy_database_does_not_wait_for_its_mark() {
+    assert!(!at_a_busy_database().1);
+}
+
+#[test]
+#[should_panic(expected = "it waits for the database")]
+fn known_issue_a_transaction_at_a_busy_database_times_out_after_a_failover() {
+    let (mut world, _) = at_a_busy_database();
+    world.fail_over(A);
+    world.fail_fence();
+    world.pass(20.0);
+    assert_eq!(world.summary(crate::world::HOME).launches_running, 0, "it waits for the database");
+}
+
 #[test]
 fn a_commit_is_still_settled_if_its_leader_has_lost_the_answer_or_needed_no_mark() {
     for version in [VERSION_15, VERSION_16] {

@@ -126,7 +126,7 @@ impl Leader {
         {
             lane.queue.note_time(groups, now.since(began), is_withdrawn);
         }
-        if matches!(result, Answered(_) | Ended(_) | Aborted(_)) {
+        if matches!(result, Answered(_) | Ended(_)) {
             lane.note_ending(now);
         }
         if matches!(result, Answered(_)) && consent.has_reused_connection() {
