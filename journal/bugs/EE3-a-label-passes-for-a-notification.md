@@ -12,4 +12,6 @@ A read from a read-only server also took 36 ms where it had taken 12, on a busy 
 
 **Cause.** The fix of [KB8](KB8-effects-behind-a-foreign-view.md). `about_notifications`, in `outside/src/postgres/foreign.rs`, searches literals and comments too, follows the rules of every event, and pairs functions by their bare names.
 
+**Fix.** Labels, comments, a table's rules, materialized views and namesakes in other schemas no longer count.
+
 **Test.** `tests/cases/run EE3`.

@@ -8,6 +8,6 @@
 
 **Fix.** `__loader__` and `__cached__` give the stand-in that `vars` gives, any use of which is `Unsupported`.
 
-**Test.** `tests/language/class/builtins_of_the_library.py`.
+**Test.** `tests/language/class/builtins_of_the_library.py`. On real nodes, `tests/cases/run EE4`.
 
 **Cost.** None. In a module such as `json`, the loop still stops at `__builtins__`, or at a private name that only CPython has.

@@ -8,6 +8,6 @@ A block's statement had the `repr` of keywords that were members of an enum. It 
 
 **Fix.** The seed in a block's receipt ends with a mark if it was rehearsed in format 16, and the replay goes by that. A new field would have changed what every database stores.
 
-**Test.** `a_block_is_replayed_as_it_was_rehearsed_although_the_upgrade_is_final_by_then` in `transcripts/keywords.rs`.
+**Test.** `a_block_is_replayed_as_it_was_rehearsed_although_the_upgrade_is_final_by_then` in `transcripts/keywords.rs`. On real nodes, `tests/cases/run EE5`.
 
 **Cost.** A block's seed has 192 random bits, and not 256.

@@ -11,4 +11,4 @@ With serializable transactions it was 200 against 620. Without a deadline the tw
 
 **Cost.** [KB23](KB23-a-deadline-waits-for-the-database.md) is open again for transactions that are under way at a busy database.
 
-**Test.** `tests/cases/run EE7`.
+**Test.** `a_transaction_at_a_busy_database_does_not_wait_for_its_mark`, in `crates/place/tests/transcripts/deadlines.rs`. The tester's case compared two times, so it is not in CI. With the fix, its 400 transactions took 0.8 s with a deadline and 0.9 s without, against 7.6 and 1.2.

@@ -922,13 +922,9 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [EC3](EC3-a-backlog-slows-the-busiest-depot.md) | A backlog slows the busiest depot of a large cluster |
 | [ED9](ED9-a-gate-raced-with-its-own-storm.md) | A case's write raced with the load that it sets off |
 | [EE1](EE1-EE2-more-of-retry-code.md) | # EE1 and EE2. `retry --code` refused three harmless corrections, and took four that mixed the programs |
-| [EE1](EE1-a-new-import-is-refused.md) | `retry --code` refuses a correction for a new import |
-| [EE2](EE2-more-differences-that-are-not-compared.md) | `retry --code` misses another logger, the order of attributes, and a printed object |
 | [EE3](EE3-a-label-passes-for-a-notification.md) | A foreign read is refused for a label or a table's rule |
-| [EE4](EE4-a-listed-name-cannot-be-read.md) | A program cannot read all that `dir(math)` lists |
 | [EE4](EE4-a-loop-over-dir-stopped.md) | A loop over `dir(math)` stopped at `__loader__` |
 | [EE5](EE5-a-block-strayed-across-finalize.md) | A block that committed before `upgrade finalize` failed after it |
-| [EE5](EE5-a-block-strays-after-finalize.md) | A block that has committed fails after `upgrade finalize` |
 | [EE6](EE6-a-shared-dict-loses-its-keys-classes.md) | A top-level dict loses the classes of its keys if it is a `__dict__` too |
 | [EE7](EE7-a-deadline-slows-a-contended-row.md) | Transactions with a deadline queue for a row |
 | [EE8](EE8-an-added-zip-file-counts-as-missing.md) | A zip file that the program adds to `sys.path` counts as missing |
