@@ -366,9 +366,10 @@ def main(_):
     lines = []
     with rebind('db').transaction('read committed') as db:
         document = b'x' * 150_000_000
-        for _ in range(3):
+        # A block that reads the time over four times may run again for that reason.
+        for clocks in [now, time.monotonic], [now], [time.monotonic]:
             [row] = db.query(\"select nextval('runs'), pg_sleep(2.5)::text\")
-            lines.append(repr((row, now(), time.monotonic(), random(), len(document))))
+            lines.append(repr((row, [clock() for clock in clocks], random(), len(document))))
             db.execute('insert into ledger values ($1)', lines[-1])
         document = None
     return lines
