@@ -1,0 +1,47 @@
+#!/usr/bin/env python3
+"""Schedules while some of the three registries that may keep them are down. Arguments name the cases to run."""
+
+import sys
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
+
+from harness import last_line, main, require, wait_until
+from schedules import COUNT, groups_on
+from stage import Stage, run_cases
+
+CANDIDATES = ["@registry-0", "@registry-6", "@registry-12"]
+
+
+def setting(stage, place):
+    (program := stage.folder / "count.py").write_text(COUNT)
+    return "schedule", "set", "uk", program, "--cron=* * * * * *", "--overlap=allow", "--place", place
+
+
+def require_ticks_and_changes(stage, place):
+    since = time.time() + 1
+    wait_until(lambda: any(it > since for it in stage.dump("inventory", place).values()), "a later tick runs", 30)
+    done = stage.attempt("schedule", "pause", "uk", timeout_s=30)
+    require(done.returncode == 0, f"`schedule pause` fails: {last_line(done.stderr)}")
+    return "ticks and changes go on"
+
+
+def healthy_keeper(dead, stopped):
+    """The keeper serves, and so do the schedule's place and at least two panels of five."""
+    with Stage(4, 100) as stage:
+        down = groups_on(stage.status(), dead)
+        require([it for it in CANDIDATES if it in down] == stopped, f"the scene was not set: {dead} stop {down}")
+        place = next(it for it in stage.places if it not in down)
+        stage.command(*setting(stage, place))
+        stage.kill(*dead)
+        return require_ticks_and_changes(stage, place)
+
+
+CASES = {
+    "both-others-down": lambda: healthy_keeper(["n0", "n3"], CANDIDATES[1:]),
+    "one-other-down": lambda: healthy_keeper(["n2", "n3"], CANDIDATES[2:]),
+}
+
+if __name__ == "__main__":
+    main(lambda: run_cases(CASES))
