@@ -932,3 +932,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [KB12](KB12-an-old-node-parses-a-bare-text.md) | A node of 0.3 takes a bare text in a read for JSON |
 | [TQ8b](TQ8b-an-overdraft-at-other-places.md) | An agent waited for another owner's overdraft at other places |
 | [EF1](EF1-a-healthy-keeper-waits-for-the-others.md) | A healthy keeper of schedules waits while both other registries are down |
+| [EF2](EF2-no-takeover-before-the-first-schedule.md) | No registry takes over before the first schedule is set |

@@ -38,9 +38,24 @@ def healthy_keeper(dead, stopped):
         return require_ticks_and_changes(stage, place)
 
 
+def set_without_the_keeper(has_schedule):
+    with Stage(7, 100) as stage:
+        status = stage.status()
+        dead = status["registries"][0]["replicas"][:2]
+        place = next(it for it in stage.places if it not in groups_on(status, dead))
+        if has_schedule:
+            stage.command(*setting(stage, place))
+        stage.kill(*dead)
+        done = stage.attempt(*setting(stage, place), timeout_s=30)
+        require(done.returncode == 0, f"`schedule set` has not ended after 30 s: {last_line(done.stderr)}")
+        return "another registry has taken the schedule"
+
+
 CASES = {
     "both-others-down": lambda: healthy_keeper(["n0", "n3"], CANDIDATES[1:]),
     "one-other-down": lambda: healthy_keeper(["n2", "n3"], CANDIDATES[2:]),
+    "first-schedule": lambda: set_without_the_keeper(False),
+    "later-schedule": lambda: set_without_the_keeper(True),
 }
 
 if __name__ == "__main__":
