@@ -51,11 +51,24 @@ def set_without_the_keeper(has_schedule):
         return "another registry has taken the schedule"
 
 
+def loss_beside_an_outage(lost):
+    """The two dead nodes stop the third candidate's panel, and nothing else."""
+    with Stage(14, 28) as stage:
+        dead = next(it for it in stage.status()["registries"] if it["name"] == CANDIDATES[2])["replicas"][:2]
+        stage.command(*setting(stage, "depot-3"))
+        stage.kill(*dead)
+        done = stage.attempt("place", "declare-lost", lost, "--force", timeout_s=60)
+        require("is declared lost" in done.stderr, f"the scene was not set: {last_line(done.stderr)}")
+        return require_ticks_and_changes(stage, "depot-3")
+
+
 CASES = {
     "both-others-down": lambda: healthy_keeper(["n0", "n3"], CANDIDATES[1:]),
     "one-other-down": lambda: healthy_keeper(["n2", "n3"], CANDIDATES[2:]),
     "first-schedule": lambda: set_without_the_keeper(False),
     "later-schedule": lambda: set_without_the_keeper(True),
+    "second-lost-and-third-down": lambda: loss_beside_an_outage(CANDIDATES[1]),
+    "other-lost-and-third-down": lambda: loss_beside_an_outage("@registry-7"),
 }
 
 if __name__ == "__main__":
