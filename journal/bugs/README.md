@@ -934,3 +934,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [EF1](EF1-a-healthy-keeper-waits-for-the-others.md) | A healthy keeper of schedules waits while both other registries are down |
 | [EF2](EF2-no-takeover-before-the-first-schedule.md) | No registry takes over before the first schedule is set |
 | [EF3](EF3-a-lost-registry-makes-the-keeper-wait.md) | After a registry is lost, a healthy keeper of schedules waits for an offline one |
+| [EF4](EF4-a-first-message-is-in-doubt.md) | Python's `send` does not raise `LaunchEnded` once the home is lost |
