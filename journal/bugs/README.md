@@ -937,3 +937,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [EF4](EF4-a-first-message-is-in-doubt.md) | Python's `send` does not raise `LaunchEnded` once the home is lost |
 | [EF5](EF5-a-waiting-page-holds-up-large-results.md) | A loss recovery that waits for an offline depot holds up large results elsewhere |
 | [EG1](EG1-a-shared-host-passes-for-small.md) | A restart of a large host with several nodes fails an agent |
+| [EG2](EG2-going-back-links-every-version.md) | A node that goes back to release 0.4 is killed for memory |
