@@ -938,3 +938,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [EF5](EF5-a-waiting-page-holds-up-large-results.md) | A loss recovery that waits for an offline depot holds up large results elsewhere |
 | [EG1](EG1-a-shared-host-passes-for-small.md) | A restart of a large host with several nodes fails an agent |
 | [EG2](EG2-going-back-links-every-version.md) | A node that goes back to release 0.4 is killed for memory |
+| [EG3](EG3-an-old-node-gives-the-place-back.md) | A long step never ends while its only large node runs release 0.4 |

@@ -72,6 +72,18 @@ def restart_of_the_large_host(nodes_there: int) -> str:
         return stage.require_result()
 
 
+def large_host_is_upgraded_last(upgraded: tuple[str, ...]) -> str:
+    """The preferred leader is small, and the step takes some seconds."""
+    new = binary()
+    with running(release_0_4()), Mixed(HOSTS, small=("n0", "n1")) as stage, running(new):
+        for node in upgraded:
+            stage.terminate(node)
+            stage.heal()
+        stage.launch_heavy()
+        stage.command("send", "b", "a", "[800, 3000000000]", timeout_s=60)
+        return stage.require_result()
+
+
 def pretend_hosts() -> None:
     if "HOSTS_UNSHARED" not in os.environ:
         command = ["unshare", "--mount", "--net", sys.executable, *sys.argv]
@@ -86,6 +98,8 @@ def pretend_hosts() -> None:
 CASES = {
     "four-nodes": lambda: restart_of_the_large_host(4),
     "one-node-control": lambda: restart_of_the_large_host(1),
+    "upgraded-last": lambda: large_host_is_upgraded_last(("n0", "n1")),
+    "upgraded-control": lambda: large_host_is_upgraded_last(("n0", "n1", "n2")),
 }
 
 if __name__ == "__main__":
