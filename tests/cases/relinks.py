@@ -70,6 +70,23 @@ def keep_versions(cluster: Hosts, versions: int, rows: int) -> list[str]:
         return list(itertools.takewhile(bool, pool.map(keep, range(versions))))
 
 
+def busy_versions(batches: int, versions: int, rows: int, agents: int) -> str:
+    """The agents of all the batches wake together, and each makes three visits."""
+    with Hosts() as cluster:
+        programs = keep_versions(cluster, batches, rows)[:versions]
+        cluster.began = time.monotonic()
+        when = time.time() + 10
+        for day in range(batches):
+            launch(cluster, f"day-{day}", programs[day % len(programs)], agents, when)
+        print(f"{len(programs)} versions, {when - time.time():.0f} s to spare", flush=True)
+        done = cluster.attempt("results", f"day-{day}", "--wait", "--check", "--token", cluster.bob, timeout_s=55)
+        took_s = time.time() - when
+        print(f"{took_s:.0f} s, restarts {cluster.events_logged('step_suspected')}", flush=True)
+        figure = cluster.judge()
+        require(done.returncode == 0, f"no results after {took_s:.0f} s: {last_line(done.stderr)}; {figure}")
+        return figure
+
+
 def going_back(versions: int) -> str:
     """The cluster is not finalized, so any node may go back to release 0.4."""
     new = binary()
@@ -89,6 +106,8 @@ def going_back(versions: int) -> str:
 
 
 CASES = {
+    "large-versions": lambda: busy_versions(16, 16, 90_000, 60),
+    "large-control": lambda: busy_versions(16, 1, 90_000, 60),
     "going-back": lambda: going_back(50),
     "going-back-control": lambda: going_back(4),
 }
