@@ -940,3 +940,4 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [EG2](EG2-going-back-links-every-version.md) | A node that goes back to release 0.4 is killed for memory |
 | [EG3](EG3-an-old-node-gives-the-place-back.md) | A long step never ends while its only large node runs release 0.4 |
 | [EG4](EG4-busy-versions-are-linked-again.md) | Agents crawl when more versions are busy than stay linked |
+| [EG5](EG5-fewer-large-programs-fit.md) | A node takes fewer large programs than in release 0.4 |

@@ -105,9 +105,21 @@ def going_back(versions: int) -> str:
         return f"with {len(batches)} versions, the largest node had {cluster.peak_mb:.0f} MB"
 
 
+def four_programs() -> str:
+    """Each is too large to be unlinked. Release 0.4 takes all four."""
+    with Stage(1, 1) as stage:
+        for day in range(4):
+            (program := stage.folder / "prices.py").write_text(PRICE_LIST.format(day=day))
+            line = '{"id": "a", "place": "depot-0"}\n'
+            done = stage.attempt("launch", program, "--batch", f"day-{day}", stdin=line, timeout_s=20)
+            require(done.returncode == 0, f"only {day} programs were taken: {last_line(done.stderr)}")
+        return "all four programs were taken"
+
+
 CASES = {
     "large-versions": lambda: busy_versions(16, 16, 90_000, 60),
     "large-control": lambda: busy_versions(16, 1, 90_000, 60),
+    "four-programs": four_programs,
     "going-back": lambda: going_back(50),
     "going-back-control": lambda: going_back(4),
 }
