@@ -930,6 +930,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [EE8](EE8-an-added-zip-file-counts-as-missing.md) | A zip file that the program adds to `sys.path` counts as missing |
 | [EH1](EH1-an-eggs-metadata-is-not-read.md) | An egg's plugins and version count as missing |
 | [EH2](EH2-rules-in-one-namespace-stop.md) | Rules that share a namespace stop if its builtins are set again |
+| [EH3](EH3-timed-transactions-of-many-places-queue.md) | Transactions with a deadline still queue for a row that many places share |
 | [EL1](EL1-wide-steps-delay-other-owners.md) | One owner's wide steps delayed another's, even once they were killed |
 | [KB12](KB12-an-old-node-parses-a-bare-text.md) | A node of 0.3 takes a bare text in a read for JSON |
 | [TQ8b](TQ8b-an-overdraft-at-other-places.md) | An agent waited for another owner's overdraft at other places |
