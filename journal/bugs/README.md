@@ -931,6 +931,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [EH1](EH1-an-eggs-metadata-is-not-read.md) | An egg's plugins and version count as missing |
 | [EH2](EH2-rules-in-one-namespace-stop.md) | Rules that share a namespace stop if its builtins are set again |
 | [EH3](EH3-timed-transactions-of-many-places-queue.md) | Transactions with a deadline still queue for a row that many places share |
+| [EH4](EH4-a-block-runs-twice-within-its-deadline.md) | A block that reads the time misses a deadline that it used to meet |
 | [EL1](EL1-wide-steps-delay-other-owners.md) | One owner's wide steps delayed another's, even once they were killed |
 | [KB12](KB12-an-old-node-parses-a-bare-text.md) | A node of 0.3 takes a bare text in a read for JSON |
 | [TQ8b](TQ8b-an-overdraft-at-other-places.md) | An agent waited for another owner's overdraft at other places |
