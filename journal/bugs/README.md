@@ -935,6 +935,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [EH5](EH5-wide-blocks-share-times.md) | Blocks that read the time over 100,000 times write the same times |
 | [EH6](EH6-indirect-reads-count-no-use.md) | `retry --code` takes changes that are read indirectly |
 | [EH7](EH7-a-new-constant-is-refused.md) | `retry --code` refuses a correction that adds a `Decimal` constant |
+| [EH8](EH8-a-fork-waits-for-an-idle-thread.md) | A fork waits 30 s for an idle thread of a C library |
 | [EL1](EL1-wide-steps-delay-other-owners.md) | One owner's wide steps delayed another's, even once they were killed |
 | [KB12](KB12-an-old-node-parses-a-bare-text.md) | A node of 0.3 takes a bare text in a read for JSON |
 | [TQ8b](TQ8b-an-overdraft-at-other-places.md) | An agent waited for another owner's overdraft at other places |
