@@ -914,8 +914,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [PR25b](PR25b-a-signed-certificate-with-only-a-common-name.md) | A signed certificate with no `subjectAltName` is refused |
 | [SS22](SS22-forty-versions.md) | Forty versions of a program filled a node |
 | [DC1](DC1-a-list-beside-a-loss-or-forget.md) | `list` could exit 0 with a part of a batch |
-| [EA1](EA1-a-past-loss-stopped-schedules.md) | After any loss, an offline stand-in stopped every schedule |
-| [EA2](EA2-a-past-loss-confused-results.md) | # EA2 and EA3. After any loss, `results` was wrong about whether a batch exists |
 | [KB13](KB13-leftovers-were-not-marked.md) | Leftovers could come from a step that never took effect, and did not say so |
 | [KB15](KB15-batches-counted-too-few-children.md) | `batches` counted too few failed children in old batches |
 | [KB25b](KB25b-a-frozen-region-slowed-commands.md) | A frozen region slowed commands on other batches |

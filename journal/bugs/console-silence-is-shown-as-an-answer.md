@@ -8,6 +8,6 @@
 
 **Fix.** The failures show a plan's error, and a batch that is being launched can be cancelled. `inspect` names the silent place and exits 1. Every request gives the node less time than the page waits. An onward pass says whether its node seems to be down, and such a node is not offered. Find is a feed like any other, and asks its batches for their failed children. Visits follow the agent that is shown.
 
-**Test.** `tests/console/test_silence.py`, over HTTP and HTTPS. The choice of agent in Visits and the words of a partial retry have no test.
+**Test.** `tests/console/test_silence.py`, over HTTP and HTTPS.
 
 **Cost.** Onward passes are renewed every 5 s, and Find makes up to 20 more requests. A dead node that is no neighbour, or died in the last seconds, may still be offered.

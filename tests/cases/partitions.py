@@ -6,6 +6,7 @@ Arguments, if there are any, name the cases to run. It needs what `scale.py` nee
 
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
@@ -57,6 +58,34 @@ def lost_registries_behind_a_partition():
     return "the old replicas answered for nothing, and the command read the outcome elsewhere"
 
 
+def most_places_lost_behind_a_partition():
+    """All nodes but the metadata group's are cut off, and what they hold is declared lost. They still hear each other."""
+    with Crowd(12, 24) as crowd:
+        status, kept, rest = crowd.status(), crowd.nodes[:3], crowd.nodes[3:]
+        groups = status["places"] + status["registries"]
+        lost = [it["name"] for it in groups if len(set(it["replicas"]) & set(rest)) > 1]
+        with crowd.cut(kept, rest):
+            crowd.pause(*rest)
+
+            def is_counted(name):
+                return "counted" in Caller(crowd, "n0", 30).ask("POST", f"/v1/places/{name}/lost", {"force": True})[1]
+
+            def give_up(name):
+                wait_until(partial(is_counted, name), f"the loss of {name} is counted", PATIENCE_S)
+
+            with ThreadPoolExecutor(len(lost)) as pool:
+                list(pool.map(give_up, lost))
+            line = to_lines([{"id": "a", "place": "depot-0", "args": []}])
+            names = [f"b{number}" for number in range(2)]
+            for name in names:
+                crowd.command("launch", PLAIN, "--batch", name, stdin=line, timeout_s=PATIENCE_S)
+            crowd.resume(*rest)
+            for name in names:
+                code, text = Caller(crowd, rest[4], 5).ask("GET", f"/v1/batches/{name}/homes?current=true")
+                require(code in (None, 503), f"a node that is cut off says of a batch with a launch: {text}")
+    return f"the old replicas of {len(lost)} places answered for nothing"
+
+
 def repeats_beside_a_cut_off_region():
     """Each `launch` stops at a bad line, and is repeated while a region that it does not need is cut off."""
     with Crowd(9, 9, "--hosts", HOSTS) as crowd, ThreadPoolExecutor(4) as pool:
@@ -83,6 +112,7 @@ def repeats_beside_a_cut_off_region():
 
 CASES = {
     "lost-registries-behind-a-partition": lost_registries_behind_a_partition,
+    "most-places-lost-behind-a-partition": most_places_lost_behind_a_partition,
     "repeats-beside-a-cut-off-region": repeats_beside_a_cut_off_region,
 }
 

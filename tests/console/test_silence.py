@@ -1,5 +1,6 @@
 """What is silent or absent is not shown as empty, live or done."""
 
+import re
 import unittest
 from pathlib import Path
 
@@ -22,6 +23,8 @@ RECEIVER = (
     "from waypoint import receive, travel\ndef main(place):\n    travel(place)\n    receive()\n"
 )
 PARENT = "from waypoint import spawn\ndef child():\n    1 / 0\ndef main(fails):\n    if fails:\n        spawn(child)\n"
+OUTLIVED = "from waypoint import sleep, spawn\ndef main():\n    spawn(sleep, 3600)\n"
+BROKEN = "def main():\n    1 / 0\n"
 TICK = "-20250330T010000Z"
 
 
@@ -84,6 +87,27 @@ class SilenceTest(unittest.TestCase):
         cluster.kill("n0")
         browser.wait_for("#notices", "n0 does not answer")
         self.assertEqual(browser.texts(".notice button"), [])
+
+    def test_the_visits_are_those_of_the_agent_that_is_shown(self):
+        cluster, browser = self.start(1, 1)
+        cluster.launch(OUTLIVED, "b", {"a": []})
+        browser.open(cluster.link(batch="b", id="a"))
+        browser.wait_for(".summary .wait", "sleep")
+        child = re.search("Agent([0-9a-f]{8})", browser.texts(".summary")[0])[1]
+        browser.wait_for("main", f"Visits of {child}")
+
+    def test_a_retry_in_an_outage_says_that_launches_may_still_be_held(self):
+        cluster, browser = self.start(6, 6)
+        cluster.run("status", "--wait-healthy")
+        for place in ("depot-0", "depot-3"):
+            cluster.launch(BROKEN, "b", {place: []}, "--on-failure", "hold", place=place)
+        browser.open(cluster.link(batch="b"))
+        browser.wait_for(".progress .facts", "Held2")
+        cluster.kill("n4")
+        cluster.kill("n5")
+        browser.click("[data-action=retry]")
+        browser.click("[data-action=confirm]")
+        browser.wait_for(".report", "may still be held")
 
     def test_find_shows_a_failed_child_and_a_dead_node_and_signing_out_leaves_nothing(self):
         cluster, browser = self.start(1, 1)

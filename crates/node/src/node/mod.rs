@@ -554,7 +554,7 @@ impl Node {
             retained_bytes: self.scheduler.load().retained_bytes as u64,
             is_congested: self.is_congested(),
             is_disk_full: self.room == Room::Full,
-            is_disk_overdrawn: self.account().is_disk_overdrawn(),
+            is_disk_overdrawn: self.room != Room::Plenty || self.account().is_disk_overdrawn(),
             is_disk_hung: self.is_disk_hung(),
             is_stopping: self.stopping.is_some(),
             release: self.release.clone(),

@@ -186,27 +186,24 @@ async fn lead_schedules(call: &Call, epoch: Epoch) -> Result<(), Problem> {
     tokio::select! {
         followed = follow_changes(call, call.keeper_in(epoch)) => followed,
         kept = call.keep_roster() => kept,
-        kept = follow_map(call) => kept,
+        kept = follow_upgrade(call, epoch) => kept,
         () = keep_copies(call) => Ok(()),
     }
 }
 
-/// A cluster that is finalized gains candidates, and one of those may be lost. Either begins an epoch.
-async fn follow_map(call: &Call) -> Result<(), Problem> {
-    let mut directory = call.directory();
-    loop {
+/// A cluster with panels begins its first epoch once it is finalized.
+async fn follow_upgrade(call: &Call, epoch: Epoch) -> Result<(), Problem> {
+    while epoch == Epoch::NONE && candidates(&call.directory()).is_none() {
         sleep(LEAD_INTERVAL).await;
-        let earlier = std::mem::replace(&mut directory, call.directory());
-        if (earlier.cluster_version, earlier.era()) != (directory.cluster_version, directory.era())
-        {
-            persist(|| call.find_first_keeper()).await?;
-        }
     }
+    persist(|| call.find_first_keeper()).await?;
+    pending().await
 }
 
 async fn follow_changes(call: &Call, keeper: PlaceId) -> Result<(), Problem> {
     // The first keeper may have gone on from an old disk. A tick would then overwrite the newer copies.
-    join_all(call.other_keepers().into_iter().map(|keeper| call.gather_from(keeper))).await;
+    let others = call.other_keepers().into_iter().filter(|it| !call.silent_places().contains(it));
+    join_all(others.map(|other| call.gather_from(other))).await;
     let (mut tasks, mut after) = (JoinSet::new(), 0);
     loop {
         let watch = || call.ask_about_schedules(keeper, ScheduleCommand::Watch { after });

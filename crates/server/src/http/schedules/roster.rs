@@ -28,7 +28,7 @@ const BYTES_PER_PAUSE: usize = 16 << 10;
 impl Call {
     /// The driver runs this for as long as it leads.
     pub(super) async fn keep_roster(&self) -> Result<(), Problem> {
-        let mut roster = persist(|| self.read_roster()).await?;
+        let mut roster = persist(|| self.read_roster(self.first_keeper())).await?;
         let mut copied = HashMap::<PlaceId, u64>::new();
         loop {
             let bytes = roster.as_ref().map_or(0, |it| it.body.len());
@@ -61,9 +61,9 @@ impl Call {
     }
 
     /// For a first keeper that has been given the copies of every place, and does not serve yet.
-    pub(super) async fn note_lost_schedules(&self) -> Result<(), Problem> {
-        let (first, body) = (self.first_keeper(), bytes::Bytes::from(Schedule::lost().encode()));
-        for name in names_in(self.read_roster().await?.as_ref()) {
+    pub(super) async fn note_lost_schedules(&self, first: PlaceId) -> Result<(), Problem> {
+        let body = bytes::Bytes::from(Schedule::lost().encode());
+        for name in names_in(self.read_roster(first).await?.as_ref()) {
             let (revision, programs, body) = (REVISION_OF_LOST, Vec::new(), body.clone());
             let note = StoredSchedule { name, revision, programs, body };
             self.copy_schedule(&note, first, first).await?;
@@ -71,9 +71,9 @@ impl Call {
         Ok(())
     }
 
-    async fn read_roster(&self) -> Result<Option<StoredSchedule>, Problem> {
+    async fn read_roster(&self, keeper: PlaceId) -> Result<Option<StoredSchedule>, Problem> {
         let list = ScheduleCommand::ListCopies { after: Name::default() };
-        let page = page_in(self.ask_about_schedules(self.first_keeper(), list).await?)?;
+        let page = page_in(self.ask_about_schedules(keeper, list).await?)?;
         Ok(page.into_iter().next().filter(|it| it.name == ROSTER))
     }
 }

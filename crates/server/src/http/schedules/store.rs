@@ -86,18 +86,19 @@ impl Call {
     }
 
     async fn ask_first_keeper(&self, command: ScheduleCommand) -> Result<ScheduleReply, Problem> {
-        // A keeper that has been replaced refuses a write by itself.
-        if !matches!(command, ScheduleCommand::Replace { .. }) {
-            self.find_first_keeper().await?;
-        }
+        let first = match &command {
+            // A keeper that has been replaced refuses this by itself.
+            ScheduleCommand::Replace { stored, .. } => self.keeper_in(Epoch::of(stored.revision)),
+            _ => self.find_first_keeper().await?,
+        };
         loop {
-            let first = self.first_keeper();
             let era = match self.ask_about_schedules(first, command.clone()).await? {
                 ScheduleReply::NeedsCopies(era) => era,
                 reply => return Ok(reply),
             };
-            try_join_all(self.directory().living().map(|place| self.gather_from(place))).await?;
-            self.note_lost_schedules().await?;
+            try_join_all(self.directory().living().map(|place| self.copy_all(place, first)))
+                .await?;
+            self.note_lost_schedules(first).await?;
             self.ask_about_schedules(first, ScheduleCommand::Gathered(era)).await?;
         }
     }
@@ -199,8 +200,12 @@ impl Call {
             if self.directory().cluster_version < VERSION_16 {
                 schedule.keep_to_format_15();
             }
+            let replaces = known.stored.revision;
+            if Epoch::of(replaces) > self.epoch() {
+                self.find_keeper_from(Epoch::of(replaces)).await?;
+            }
             // A revision of an earlier epoch could still be replaced by another that was never confirmed.
-            let (epoch, replaces) = (self.epoch(), known.stored.revision);
+            let epoch = self.epoch();
             if schedule == *known.schedule && (Epoch::of(replaces) >= epoch || replaces == 0) {
                 return Ok((known, result));
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::{select_ok, try_join_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use waypoint_api::{Code, Problem};
 use waypoint_place::PlaceId;
 use waypoint_place::schedules::{Epoch, Epochs, ScheduleCommand, ScheduleReply, candidates};
@@ -23,9 +23,14 @@ const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 type Candidates = [PlaceId; 3];
 
 impl Call {
-    /// The latest that this node knows to have been served.
+    /// The latest that this node knows to have been served, unless a loss has ended that.
     pub(super) fn epoch(&self) -> Epoch {
-        *self.gateway.schedules.epoch.lock()
+        if self.has_lost_a_candidate() { Epoch::LAST } else { *self.gateway.schedules.epoch.lock() }
+    }
+
+    fn has_lost_a_candidate(&self) -> bool {
+        let directory = self.directory();
+        candidates(&directory).into_iter().flatten().any(|it| directory.resolve(it) != it)
     }
 
     /// As far as this node knows. It is a registry if the cluster has those. It may have retired or been lost since.
@@ -45,38 +50,34 @@ impl Call {
         all.into_iter().flatten().filter(|it| *it != self.keeper_in(epoch)).collect()
     }
 
-    /// Afterwards the first keeper has every revision that was confirmed before this call.
-    pub(super) async fn find_first_keeper(&self) -> Result<(), Problem> {
-        let Some(all) = candidates(&self.directory()) else { return Ok(()) };
-        let mut awaited = self.first_keeper();
-        let finding = async {
-            loop {
-                let epoch = self.latest_epoch(all).await?.max(Epoch::FIRST);
-                awaited = all[epoch.candidate()];
-                let superseded = async {
-                    while self.latest_epoch(all).await.is_ok_and(|it| it <= epoch) {
-                        sleep(SURVEY_INTERVAL).await;
-                    }
-                };
-                tokio::select! {
-                    is_served = self.take_over(all, epoch) => if is_served? { return Ok(()) },
-                    () = sleep(SURVEY_INTERVAL).then(|()| superseded) => {}
+    /// Returns a keeper that has every revision that was confirmed before this call.
+    pub(super) async fn find_first_keeper(&self) -> Result<PlaceId, Problem> {
+        self.find_keeper_from(self.epoch()).await
+    }
+
+    /// The same, given an epoch that has been served. Candidates that have gone back to old disks may not know of it.
+    pub(super) async fn find_keeper_from(&self, least: Epoch) -> Result<PlaceId, Problem> {
+        let Some(all) = candidates(&self.directory()) else { return Ok(self.first_keeper()) };
+        loop {
+            let epoch = self.latest_epoch(all).await?.max(least).max(Epoch::FIRST);
+            let superseded = async {
+                while self.latest_epoch(all).await.is_ok_and(|it| it <= epoch) {
+                    sleep(SURVEY_INTERVAL).await;
                 }
+            };
+            tokio::select! {
+                is_served = self.take_over(all, epoch) => if is_served? { return Ok(all[epoch.candidate()]) },
+                () = sleep(SURVEY_INTERVAL).then(|()| superseded) => {}
             }
-        };
-        match timeout(self.timeout, finding).await {
-            Ok(found) => found,
-            Err(_) => Err(self.explain_silence(&[awaited]).await),
         }
     }
 
     /// The latest that any two candidates have promised.
     async fn latest_epoch(&self, all: Candidates) -> Result<Epoch, Problem> {
-        let has_lost_one = || all.iter().any(|it| self.directory().resolve(*it) != *it);
         let ask = async |place| (place, self.promise(place, Epoch::NONE).await);
         let (mut asking, mut promised, mut silent) =
             (FuturesUnordered::from_iter(all.map(ask)), Vec::new(), Vec::new());
-        while !has_lost_one() {
+        while !self.has_lost_a_candidate() {
             match asking.next().await {
                 // No other may take over until the first has given one of them its earlier revisions.
                 Some((place, Ok(epochs))) if place == all[0] && epochs.promised == Epoch::FIRST => {
@@ -87,7 +88,7 @@ impl Call {
                 None => return Err(self.explain_silence(&silent).await),
             }
             // A stand-in's reply brings the news of the loss.
-            if let ([one, other], false) = (&promised[..], has_lost_one()) {
+            if let ([one, other], false) = (&promised[..], self.has_lost_a_candidate()) {
                 return Ok(*one.max(other));
             }
         }
@@ -117,6 +118,7 @@ impl Call {
                     ));
                 }
                 try_join_all(directory.living().map(|it| self.copy_all(it, keeper))).await?;
+                self.note_lost_schedules(keeper).await?;
             }
             epochs = self.ask_for_epochs(keeper, ScheduleCommand::Serve(epoch)).await?;
         }
@@ -178,6 +180,7 @@ impl Call {
                 && since.elapsed() >= PATIENCE * (turn + 1)
                 && self.take_over(all, next).await == Ok(true)
             {
+                self.note_silence(keeper);
                 let directory = self.directory();
                 let (old, new) = (directory.name(keeper), directory.name(self.first_keeper()));
                 tracing::warn!("{old} does not answer, so {new} keeps the schedules from now on");
