@@ -1,6 +1,6 @@
 # K2c. A node that dies while another is excluded stalls their places, although the excluded one returns.
 
-**This is open, and three replicas cannot close it.** It is a cost of the fix for [K2](K2-excluding-a-silent-replica.md), and did not happen before that.
+**Three machines cannot close this.** With a fourth, [arbiters](../decisions/1240-arbiters.md) now do. It is a cost of the fix for [K2](K2-excluding-a-silent-replica.md), and did not happen before that.
 
 **How it showed.** X was paused for 3.5 s, B was killed, and X went on. A and X were up and had never restarted, but their places had no leader until B returned.
 It also showed if B died just after X had come back from a restart and had recovered.

@@ -873,6 +873,7 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [CF8](CF8-two-spellings-get-no-node.md) | A cluster with the zones `a` and `A` can add a node to neither |
 | [CF9](CF9-a-moved-node-hid-two-old-copies.md) | A moved node hid two old copies |
 | [CF10](CF10-a-watermark-of-an-abandoned-history.md) | A watermark of an abandoned history held up every later start |
+| [SS23](SS23-two-replicas-were-up-and-nothing-served.md) | Two replicas were up, and nothing served |
 | [KB22](KB22-tokens-waited-for-a-lost-zone.md) | A change to the tokens waited for a lost zone |
 | [DA1](DA1-a-long-float-changes-the-others.md) | A long float changes what the other floats of its statement store |
 | [DA10](DA10-a-backlog-of-ticks-races-for-leave.md) | The ticks of a backlog race each other for their leave |

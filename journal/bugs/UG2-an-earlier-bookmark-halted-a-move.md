@@ -10,6 +10,6 @@
 
 Ignoring an expired bookmark of another run would have believed old copies again. Comparing the files' times would have been a guess.
 
-**What is left.** A bookmark that release 0.3 left has no version, so such a move still halts. And a node of 0.3 that starts on the same machine, as the same user, still deletes every expired bookmark.
+**What is left.** A bookmark that release 0.3 left has no version. But a disk in format 15 or later cannot be older than it, so such a move halts only before `upgrade finalize`, when nothing tells it from an old copy. And a node of 0.3 that starts on the same machine, as the same user, still deletes every expired bookmark.
 
-**Test.** `copied_files:stopped-cluster-moves-back`.
+**Test.** `copied_files:stopped-cluster-moves-back` and `copied_files:move-back-to-older-bookmarks`, and two tests in `crates/server/src/bookmark.rs`.

@@ -462,5 +462,7 @@
 | [1220](1220-a-float-is-a-float8.md) | A float is a `float8`, except where it is itself stored or cast as a `numeric` |
 | [1221](1221-a-call-is-marked-when-its-host-is-ready.md) | A call is marked when its host is ready |
 | [1230](1230-another-registry-takes-over-the-schedules.md) | Another registry takes over the schedules |
+| [1240](1240-arbiters.md) | Arbiters end an exclusion whose ally is dead |
+| [1241](1241-a-token-that-is-never-sent.md) | A token that is never sent (not built) |
 | [1260](1260-a-second-reading-of-changed-tests.md) | A second reading of the tests that changed with the fixes of DA1 to DC2 |
 | [1261](1261-judges-for-searches-zones-and-registries.md) | Judges for searches, zones and registries, and stricter old ones |

@@ -178,7 +178,13 @@ def stopped_cluster_moves(nodes, leaves_watermarks=False):
         return "the launch ends as it should"
 
 
-def stopped_cluster_moves_back():
+def without_its_maps_version(bookmark):
+    """As release 0.3 wrote it. The version and its checksum are the last 16 bytes before the padding."""
+    end = len(bookmark[:96].rstrip(b"\0"))
+    return bookmark[: end - 16] + bytes(16) + bookmark[end:]
+
+
+def stopped_cluster_moves_back(as_left=bytes):
     """Its first machines have not rebooted, and still have the bookmarks from before it left."""
     with Machines(3, 1) as site:
         site.stop(*site.nodes)
@@ -189,7 +195,7 @@ def stopped_cluster_moves_back():
         site.heal()
         site.stop(*site.nodes)
         for path, bookmark in left.items():
-            path.write_bytes(bookmark)
+            path.write_bytes(as_left(bookmark))
             os.utime(path, (0, 0))
         site.move_in_place(*site.nodes)
         site.heal()
@@ -332,6 +338,7 @@ CASES = {
     "cold-copies-beside-a-later-disk": cold_copies_beside_a_later_disk,
     "cold-copies-beside-a-moved-follower": lambda: cold_copies_beside_a_moved_disk("n2", "n0", "n1"),
     "cold-copies-beside-a-moved-leader": lambda: cold_copies_beside_a_moved_disk("n0", "n1", "n2"),
+    "move-back-to-older-bookmarks": lambda: stopped_cluster_moves_back(without_its_maps_version),
     "cold-copies-behind-their-bookmarks": cold_copies_behind_their_bookmarks,
     "last-to-stop-keeps-its-bookmark": last_to_stop_keeps_its_bookmark,
     "stopped-cluster-moves-back": stopped_cluster_moves_back,

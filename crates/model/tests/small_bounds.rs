@@ -27,6 +27,7 @@ const PROMPT: RecoveryModel = RecoveryModel {
     epochs: 0,
     setbacks: false,
     exclusions: 0,
+    arbiters: 0,
     deaths: false,
     removal: false,
     removal_first: false,
@@ -58,6 +59,7 @@ const WIDE: RecoveryModel = RecoveryModel {
     epochs: 9,
     setbacks: true,
     exclusions: 0,
+    arbiters: 0,
     deaths: false,
     removal: true,
     removal_first: false,
@@ -199,6 +201,14 @@ fn excluding_a_replica_is_sound() {
     require_sound(check(RecoveryModel { exclusions: 2, terms: 1, rollbacks: true, ..PROMPT }, 1));
     require_sound(EXCLUDING.walk(0..1000));
     require_sound(RecoveryModel { epochs: 9, removal: true, ..EXCLUDING }.walk(0..500));
+}
+
+/// The histories beside the model have its flaws.
+#[test]
+fn ending_an_exclusion_by_way_of_arbiters_is_sound() {
+    let arbitrated = RecoveryModel { arbiters: 2, bookmarks: true, ..EXCLUDING };
+    require_sound(arbitrated.walk(0..500));
+    require_sound(RecoveryModel { epochs: 9, removal: true, ..arbitrated }.walk(0..300));
 }
 
 #[test]

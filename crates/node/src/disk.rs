@@ -112,6 +112,8 @@ pub enum BlobKey {
     Intact,
     /// See `node/lineage.rs`.
     Lineages,
+    /// See `arbiter.rs`. It is stored only in format 16.
+    Revocations,
 }
 
 /// How much more a node's disk can take.

@@ -25,18 +25,20 @@
 //! A must ignore a newcomer as well as X. The newcomer could lead, commit an entry on the disks of A and X,
 //! and leave the group. Only a learner is heard, because it can do none of that.
 //!
-//! The cost is that A cannot serve with X while B is down, if B went down during the exclusion.
+//! If B goes down during the exclusion, A can serve with X only by way of arbiters (`arbiter.rs`). The invariant then holds
+//! for as long as any of the warrants stands under which that disk vouches.
 //!
 //! Only the stored promises outlast an epoch. The caller must sync them before it sends an answer, and must
 //! drop any answer that it may have contradicted since it asked: a pledge if it has refused since, and a
 //! refusal if it has pledged since. Answering a recovery question counts as both. Like `recovery`, this
 //! module depends on nothing else in the node, so that `crates/model` can check it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use waypoint_map::{Configuration, NodeId, Position};
 
+use crate::arbiter::{Plea, Ruling, Warrant, Warrants};
 use crate::recovery::{Answer, Recovery};
 
 /// The two other replicas, as one party to an exclusion sees them.
@@ -59,11 +61,29 @@ impl Pact {
 /// The part of an exclusion that is stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Promises {
-    /// The pacts that this replica has pledged to keep. There is more than one only after an old disk has
-    /// brought back an earlier one. The replica cannot tell which is true, so it keeps them all.
+    /// The pacts that this replica has pledged to keep. There is more than one only after an old disk, or an
+    /// ally that was left behind, has brought back an earlier one. The replica cannot tell which is true, so it keeps them all.
     pub pacts: BTreeSet<Pact>,
     /// Whether it vouches for the ally of its only pact.
     pub vouches: bool,
+    /// It is stored after the rest, unless it is empty, as it is before format 16.
+    #[serde(skip)]
+    pub warrants: StoredWarrants,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StoredWarrants {
+    /// For each pact that can end without its ally: every warrant under which that may vouch for this replica.
+    pub pledged: BTreeMap<Pact, Warrants>,
+    /// Those under which this replica vouches.
+    pub vouched: Warrants,
+}
+
+/// The warrants that go with a [`Stance`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Terms {
+    pub pledged: Warrants,
+    pub vouched: Warrants,
 }
 
 /// Whether a recovering replica doubts its ally, by what its node knows.
@@ -96,9 +116,14 @@ pub struct Pledge {
 pub struct Exclusion {
     pub promises: Promises,
     /// The ally's pledge, until this replica has reached its bound.
-    pledge: Option<Pledge>,
+    pledge: Option<(Pledge, Warrants)>,
     /// The peers that have said that they do not vouch for this replica.
     refusals: BTreeSet<NodeId>,
+    /// The warrant that each arbiter has last said to stand.
+    standing: BTreeMap<(Pact, NodeId), Warrant>,
+    revoked: BTreeSet<(Pact, Warrant)>,
+    /// The arbiters that can make an ally's word count in a recovery.
+    pub awaited_arbiters: BTreeSet<(Pact, NodeId)>,
 }
 
 impl Exclusion {
@@ -145,28 +170,107 @@ impl Exclusion {
         self.promises.pacts.iter().any(is_needed) && !self.refusals.contains(&peer)
     }
 
-    /// Agrees to a proposal. The replica must have recovered, and [`Exclusion::may_enter`] the pact.
-    pub fn enter(&mut self, pact: Pact) {
+    /// Agrees to a proposal, and returns the warrants that go with the pledge. The replica must have recovered, and
+    /// [`Exclusion::may_enter`] the pact.
+    pub fn enter(&mut self, pact: Pact) -> Warrants {
+        let warrants = match self.promises.pacts.contains(&pact) {
+            true => self.warrants_of(pact).collect(),
+            false => self.offer_for(pact),
+        };
+        self.keep(pact, warrants.clone());
+        warrants
+    }
+
+    fn offer_for(&self, pact: Pact) -> Warrants {
+        self.standing.iter().filter(|((it, _), _)| *it == pact).map(|(_, it)| *it).collect()
+    }
+
+    /// The ally of a pledge that has no warrants, and those that it could have by now.
+    pub fn amendment(&self) -> Option<(NodeId, Warrants)> {
+        let pact = self.pact().filter(|it| self.warrants_of(*it).next().is_none())?;
+        Some((pact.ally, self.offer_for(pact))).filter(|(_, warrants)| !warrants.is_empty())
+    }
+
+    /// Takes the warrants, unless it has some. If it vouches for the peer, it returns those under which it now does.
+    /// That answer counts as a refusal of any pledge that is still to come.
+    pub fn amend(&mut self, peer: NodeId, warrants: Warrants) -> Option<Warrants> {
+        self.excluded_with(peer).filter(|_| self.promises.vouches)?;
+        let vouched = &mut self.promises.warrants.vouched;
+        if vouched.is_empty() {
+            *vouched = warrants;
+        }
+        self.pledge = None;
+        Some(vouched.clone())
+    }
+
+    pub fn handle_amended(&mut self, peer: NodeId, warrants: Warrants) {
+        if let Some(pact) = self.pact().filter(|it| it.ally == peer && !warrants.is_empty()) {
+            self.promises.warrants.pledged.entry(pact).or_default().extend(warrants);
+        }
+    }
+
+    /// Keeps a pact whose ally may vouch under these warrants. If it may vouch under none, no arbiter can end that.
+    fn keep(&mut self, pact: Pact, mut warrants: Warrants) {
+        let pledged = &mut self.promises.warrants.pledged;
+        if warrants.is_empty() {
+            pledged.remove(&pact);
+        } else if self.promises.pacts.contains(&pact) {
+            pledged.entry(pact).and_modify(|it| it.append(&mut warrants));
+        } else {
+            pledged.insert(pact, warrants);
+        }
         self.promises.pacts.insert(pact);
         self.refusals.clear();
         if self.pact().is_none() {
-            (self.promises.vouches, self.pledge) = (false, None);
+            self.stop_vouching();
         }
+    }
+
+    fn stop_vouching(&mut self) {
+        (self.promises.vouches, self.pledge) = (false, None);
+        self.promises.warrants.vouched.clear();
     }
 
     /// Declines the peer's proposal, or grants its request to be released.
     pub fn refuse(&mut self, peer: NodeId) {
         if self.excluded_with(peer).is_some() {
-            (self.promises.vouches, self.pledge) = (false, None);
+            self.stop_vouching();
         }
     }
 
-    pub fn handle_pledge(&mut self, ally: NodeId, pledge: Pledge) {
+    pub fn handle_pledge(&mut self, ally: NodeId, pledge: Pledge, warrants: Warrants) {
         let pact = Pact { ally, excluded: pledge.excluded };
         if self.may_enter(pact) {
             self.enter(pact);
-            self.pledge = Some(pledge);
+            self.pledge = Some((pledge, warrants));
         }
+    }
+
+    pub fn warrants_of(&self, pact: Pact) -> impl Iterator<Item = Warrant> {
+        self.promises.warrants.pledged.get(&pact).into_iter().flatten().copied()
+    }
+
+    /// What has yet to be granted before the pact ends without its ally.
+    pub fn revocations_for(&self, pact: Pact) -> impl Iterator<Item = (NodeId, Plea)> {
+        let left = self.warrants_of(pact).filter(move |it| !self.revoked.contains(&(pact, *it)));
+        left.map(move |it| (it.arbiter, Plea { pact, revoke: Some(it) }))
+    }
+
+    pub fn standing(&self, pact: Pact, arbiter: NodeId) -> Option<Warrant> {
+        self.standing.get(&(pact, arbiter)).copied()
+    }
+
+    /// The plea must have been made since the disk could last have gone back.
+    pub fn handle_ruling(&mut self, Ruling { plea: Plea { pact, revoke }, standing }: Ruling) {
+        self.standing.insert((pact, standing.arbiter), standing);
+        let is_pledged = |warrant: &Warrant| self.warrants_of(pact).any(|it| it == *warrant);
+        let revoked = revoke.filter(is_pledged);
+        self.revoked.extend(revoked.map(|it| (pact, it)));
+    }
+
+    /// Forgets what other arbiters have said to stand. A new pact gets the warrants that are left.
+    pub fn retain_standing(&mut self, keeps: impl Fn(Pact, NodeId) -> bool) {
+        self.standing.retain(|(pact, arbiter), _| keeps(*pact, *arbiter));
     }
 
     pub fn handle_refusal(&mut self, peer: NodeId) {
@@ -176,11 +280,22 @@ impl Exclusion {
     }
 
     /// Answers a recovery question. A learner reports no log, so it must not vouch.
-    pub fn stance_towards(&mut self, peer: NodeId, is_learner: bool) -> Stance {
+    pub fn stance_towards(&mut self, peer: NodeId, is_learner: bool) -> (Stance, Terms) {
         let excluded = self.excluded_with(peer);
         self.pledge.take_if(|_| excluded.is_some());
         self.refusals.remove(&peer);
-        Stance { excluded, vouches: excluded.is_some() && self.promises.vouches && !is_learner }
+        let vouches = excluded.is_some() && self.promises.vouches && !is_learner;
+        let terms = excluded.map(|excluded| Terms {
+            pledged: self.warrants_of(Pact { ally: peer, excluded }).collect(),
+            vouched: self.promises.warrants.vouched.clone(),
+        });
+        (Stance { excluded, vouches }, terms.unwrap_or_default())
+    }
+
+    /// Whether an ally that has pledged under these warrants is bound for as long as this replica's word counts.
+    pub fn vouches_within(&self, pledged: &Warrants) -> bool {
+        let vouched = &self.promises.warrants.vouched;
+        pledged.is_empty() || (!vouched.is_empty() && vouched.is_subset(pledged))
     }
 
     /// Takes in an answer to a recovery question, and returns what [`Recovery::handle_answer`] does.
@@ -188,18 +303,22 @@ impl Exclusion {
     pub fn handle_answer(
         &mut self,
         peer: NodeId,
-        (answer, stance): (Answer, Stance),
-        is_doubted: bool,
+        (answer, stance, terms): (Answer, Stance, Terms),
+        mut is_doubted: bool,
         recovery: &mut Recovery,
     ) -> Option<u64> {
         if !recovery.wants_answer_from(peer) {
             return None;
         }
-        if stance.excluded != self.excluded_with(peer) {
+        if stance.excluded != self.excluded_with(peer) || !self.vouches_within(&terms.pledged) {
             self.refuse(peer);
         }
         if let Some(excluded) = stance.excluded.filter(|node| stance.vouches && *node != peer) {
-            self.enter(Pact { ally: peer, excluded });
+            let pact = Pact { ally: peer, excluded };
+            let stands = |it: &Warrant| self.standing(pact, it.arbiter) == Some(*it);
+            is_doubted |= !terms.vouched.is_empty() && !terms.vouched.iter().any(stands);
+            self.awaited_arbiters.extend(terms.vouched.iter().map(|it| (pact, it.arbiter)));
+            self.keep(pact, terms.vouched);
             if self.pact().is_some() && !is_doubted {
                 recovery.skip(excluded);
             }
@@ -212,13 +331,22 @@ impl Exclusion {
         term
     }
 
-    /// Vouches for the ally if the replica has reached its bound, or ends the exclusion if it has been
-    /// refused. Call it whenever anything may have changed, once recovery has its answers.
+    /// Vouches for the ally if the replica has reached its bound, or ends what has been refused or revoked.
+    /// Call it whenever anything may have changed, once recovery has its answers.
     pub fn advance(&mut self, term: u64, position: Position, peers: &[NodeId]) {
-        let reached = self.pledge.take_if(|it| it.term <= term && it.position <= position);
-        self.promises.vouches |= reached.is_some();
+        self.awaited_arbiters.clear();
+        let reached = self.pledge.take_if(|(it, _)| it.term <= term && it.position <= position);
+        if let Some((_, warrants)) = reached {
+            (self.promises.vouches, self.promises.warrants.vouched) = (true, warrants);
+        }
+        let warranted = self.promises.warrants.pledged.keys().copied();
+        for pact in Vec::from_iter(warranted.filter(|it| self.revocations_for(*it).count() == 0)) {
+            self.promises.pacts.remove(&pact);
+            self.promises.warrants.pledged.remove(&pact);
+        }
         if !peers.iter().any(|peer| self.awaits_refusal_from(*peer, peers)) {
-            *self = Exclusion::default();
+            let standing = std::mem::take(&mut self.standing);
+            *self = Exclusion { standing, ..Exclusion::default() };
         }
     }
 }

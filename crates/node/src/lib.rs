@@ -54,6 +54,7 @@
 //! - `provenance.rs`, `halt.rs`, `disk/watermark.rs`, `node/losses.rs`, `node/founding.rs`: Telling an emptied disk
 //!   from a new one, and one history of a group from another. If a quorum of its disks have lost data, the group
 //!   *halts* in recovery.
+//! - `arbiter.rs`, `replica/arbitration.rs`, `node/arbitration.rs`: How an exclusion ends although the ally is dead.
 //! - `bookmark.rs`, `node/lineage.rs`: How a process that has restarted can know that its disk has lost nothing.
 //! - `topology.rs`: The cluster map and the removals, as this node knows them.
 //! - `writer.rs`, `disk.rs`, `job.rs`: The batch of writes for all groups, and the messages that wait for its sync;
@@ -87,6 +88,7 @@
 //! - `metrics/`: Metrics, with an hour of history. They have no timer, and affect no decision.
 
 mod account;
+pub mod arbiter;
 mod audit;
 mod balance;
 mod beat;

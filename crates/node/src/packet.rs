@@ -9,8 +9,9 @@ use waypoint_place::{
     Body, Command, Hint, Message, Moment, Options, PlaceId, Reply, Timestamp, Uptime,
 };
 
+use crate::arbiter::{Plea, Revocations, Ruling};
 use crate::disk::{Entry, GroupId};
-use crate::exclusion::{Pledge, Stance};
+use crate::exclusion::{Pledge, Stance, Terms};
 use crate::metrics::{NodeMetrics, Status};
 use crate::pages::Page;
 use crate::provenance::History;
@@ -334,6 +335,31 @@ pub enum Item {
         caller: (NodeId, Call),
     },
     Vouch(Vouch),
+
+    /// This and the next three are sent only in format 16. See `arbiter.rs`.
+    Warranted {
+        group: GroupId,
+        epoch: u64,
+        word: Box<(Word, Terms)>,
+    },
+    Plea {
+        group: GroupId,
+        nonce: Incarnation,
+        plea: Plea,
+    },
+    Ruling {
+        group: GroupId,
+        nonce: Incarnation,
+        ruling: Ruling,
+    },
+    Revocations(Revocations),
+}
+
+/// The rest of an [`Item::Answer`] or an [`Item::Exclusion`] that has warrants.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Word {
+    Answer { nonce: Incarnation, answer: Answer, stance: Stance, lineage: Lineage },
+    Exclusion(ExclusionMessage),
 }
 
 /// Says whether the sender's replica followed the receiver's at some time after a client's call began.
@@ -457,9 +483,16 @@ pub enum ExclusionMessage {
     Pledge(Ticket, Pledge),
     /// The sender does not vouch for the receiver.
     Refuse(Ticket),
+    /// Asks the receiver to vouch for the sender only under the warrants that go with this, from format 16 on.
+    Amend(Ticket),
+    /// The sender vouches only under those that go with this.
+    Amended(Ticket),
+    /// Asks to be released only so as to pledge again. The sender would stop vouching meanwhile, so a receiver that has
+    /// yet to recover ignores it.
+    Renew(Ticket),
 }
 
-/// Ties an answer to the proposer's incarnation, and to how many answers it had itself given.
+/// Ties an answer to the proposer's nonce, and to how many answers it had itself given.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Ticket {
     pub nonce: Incarnation,
@@ -613,6 +646,19 @@ impl Item {
         }
     }
 
+    /// Adds the terms, if there are any, to an answer or to a message about an exclusion.
+    pub fn on(self, terms: Terms) -> Item {
+        let (group, epoch, word) = match self {
+            _ if terms == Terms::default() => return self,
+            Item::Answer { group, epoch, nonce, answer, stance, lineage } => {
+                (group, epoch, Word::Answer { nonce, answer, stance, lineage })
+            }
+            Item::Exclusion { group, epoch, message } => (group, epoch, Word::Exclusion(message)),
+            _ => unreachable!("only those two have terms"),
+        };
+        Item::Warranted { group, epoch, word: Box::new((word, terms)) }
+    }
+
     pub fn is_raft(&self) -> bool {
         matches!(self, Item::Raft { .. })
     }
@@ -620,7 +666,12 @@ impl Item {
     /// Whether its sender can take no part in its group, or only with one peer, until it has an answer.
     pub fn asks_to_take_part(&self) -> bool {
         use ExclusionMessage::Propose;
-        matches!(self, Item::Question { .. } | Item::Exclusion { message: Propose(_, None), .. })
+        matches!(
+            self,
+            Item::Question { .. }
+                | Item::Exclusion { message: Propose(_, None), .. }
+                | Item::Plea { .. }
+        )
     }
 
     /// Whether this is the answer that lets an exclusion end.
@@ -633,7 +684,10 @@ impl Item {
         match self {
             Item::Question { group, .. }
             | Item::Answer { group, .. }
-            | Item::Exclusion { group, .. } => Some(*group),
+            | Item::Exclusion { group, .. }
+            | Item::Warranted { group, .. }
+            | Item::Plea { group, .. }
+            | Item::Ruling { group, .. } => Some(*group),
             Item::Superseded { group, .. } => *group,
             _ => None,
         }

@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use twox_hash::XxHash3_64;
 use waypoint_node::{BlobKey, Bookmark, ClusterMap, Stored};
+use waypoint_place::VERSION_14;
 
 use crate::watermark::RunId;
 
@@ -64,8 +65,12 @@ impl Found {
     /// The bookmark, unless the disk has a later map. The node has then run elsewhere since, and has come back.
     pub fn unless_before(&self, stored: &Stored) -> Option<Bookmark> {
         let map = stored.blobs.get(&BlobKey::Map).and_then(|it| ClusterMap::decode(it));
-        let kept = self.map_version.filter(|it| *it > 0);
-        self.any.filter(|_| kept.zip(map).is_none_or(|(kept, map)| kept >= map.version))
+        let is_later = |map: ClusterMap| match self.map_version {
+            Some(kept) => (1..map.version).contains(&kept),
+            // Release 0.3 cannot have run in a later format.
+            None => map.cluster_version > VERSION_14,
+        };
+        self.any.filter(|_| !map.is_some_and(is_later))
     }
 }
 
@@ -278,5 +283,25 @@ mod tests {
         fs::set_permissions(path.parent().unwrap(), fs::Permissions::from_mode(0o777)).unwrap();
         assert!(!is_found(root.path(), "a", Some(1)));
         assert!(!is_found(&root.path().join("missing"), "a", Some(1)));
+    }
+
+    fn is_outdated_by_a_bookmark_of_release_03(format: u8) -> bool {
+        let map = ClusterMap::new(vec![Default::default()], 1, 1);
+        let map = ClusterMap { cluster_version: format, ..map }.encode();
+        let stored = Stored { blobs: [(BlobKey::Map, map)].into(), ..Stored::default() };
+        let any = postcard::from_bytes(&[0; ENDORSEMENTS_OFFSET]).ok();
+        Found { any, ..Found::default() }.unless_before(&stored).is_some()
+    }
+
+    #[test]
+    fn a_disk_in_a_later_format_is_newer_than_any_bookmark_of_release_03() {
+        assert!(!is_outdated_by_a_bookmark_of_release_03(VERSION_14 + 1));
+    }
+
+    /// Nothing shows whether such a disk is an old copy, or has run elsewhere and come back.
+    #[test]
+    #[should_panic(expected = "the move halts")]
+    fn known_issue_a_disk_in_the_format_of_release_03_moves_back_to_its_bookmark() {
+        assert!(!is_outdated_by_a_bookmark_of_release_03(VERSION_14), "the move halts");
     }
 }

@@ -10,7 +10,7 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
 use futures_util::future::{Either, select};
-use waypoint_node::exclusion::{Pact, Promises};
+use waypoint_node::exclusion::Pact;
 use waypoint_node::{ClusterMap, Membership, NodeId, Request, Response, Status};
 use waypoint_place::PlaceId;
 
@@ -114,7 +114,7 @@ impl Sim {
         let vouches = |me: NodeId| {
             let stored = world.hosts[me.0 as usize].disk.durable.groups.get(&group.into());
             let pacts = BTreeSet::from_iter(Pact::of(&map.configuration(group), me, node));
-            stored.is_some_and(|it| it.exclusion == Promises { pacts, vouches: true })
+            stored.is_some_and(|it| it.exclusion.pacts == pacts && it.exclusion.vouches)
         };
         map.members(group).filter(|it| *it != node).all(vouches)
     }

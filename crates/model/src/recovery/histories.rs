@@ -1,5 +1,7 @@
 //! Histories that are too long for a quick search, and too unlikely for a walk.
 
+mod arbiters;
+
 use super::Action::*;
 use super::*;
 
@@ -21,6 +23,7 @@ const BOUNDS: RecoveryModel = RecoveryModel {
     epochs: 4,
     setbacks: false,
     exclusions: 0,
+    arbiters: 0,
     deaths: false,
     removal: true,
     removal_first: false,
@@ -266,7 +269,7 @@ fn two_replicas_cannot_tell_that_one_of_them_has_served_with_the_excluded_one() 
     assert!(quiet.has_lost_nothing() && !busy.has_lost_nothing() && busy.bad_disks == 1);
 }
 
-/// This is the known issue K2c, so it is expected to fail. It is the part of `SURVIVES_ONE` that the checks
+/// This is the known issue K2c, which remains without arbiters. It is the part of `SURVIVES_ONE` that the checks
 /// of the model leave out.
 #[test]
 #[should_panic(expected = "it cannot go on without node 0")]

@@ -6,6 +6,7 @@
 //! | `--epochs` | Replicas move, and a group that begins with one or two (`--replicas`) grows to three. |
 //! | `--setbacks` | A move or a growth is cancelled. |
 //! | `--exclusions` | Two replicas exclude a third, and readmit it, at any time and whether or not it is silent. |
+//! | `--arbiters` | A pledge may have warrants, and ends when those are revoked. An arbiter's disk may be emptied at any time. |
 //! | `--deaths` | A node is presumed dead. A pair then replaces it without barriers. |
 //! | `--removal` | One node is removed by force, at any stage of a move. Its peers drop it from their recovery as each hears of that, its slot is refilled without barriers, and other moves may follow. |
 //! | `--reads` | A leader confirms a read by a round of heartbeats. |
@@ -58,10 +59,12 @@
 //! - How the real coordinator chooses moves, and the founding of a new metadata group.
 //! - A second removal, the removal of a node that has already left the group, and the replacement of a
 //!   newcomer that was given its slot without barriers and has not recovered.
-//! - Whether a group can go on without the ally of an exclusion. It cannot, and that is the known issue K2c.
+//! - Whether a group can go on without the ally of a pledge that has no warrants. It cannot, and that is the known issue K2c.
+//! - An arbiter's disk that goes back unnoticed, and the exchange of revocations that mends it.
 //! - Whether a group can go on while a node that is presumed dead stays silent. The check of liveness
 //!   does without a removed node, but lets that one answer.
 
+mod arbiters;
 #[cfg(test)]
 mod histories;
 mod replica;
@@ -74,6 +77,7 @@ use waypoint_map::{Arrival, Configuration, NodeId, Stage};
 use waypoint_node::exclusion::{Exclusion, Pact};
 use waypoint_node::provenance::{History, Reach};
 
+use self::arbiters::{Arbiter, is_arbiter};
 use self::replica::{Context, Disk, Log, Message, Outcome, Replica, Role, node};
 
 pub const ONE_LEADER: &str = "a term has one leader";
@@ -176,6 +180,11 @@ pub struct RecoveryModel {
     /// How many proposals to exclude a replica, or to be released, may be sent.
     #[arg(long, default_value_t = 0)]
     pub exclusions: u8,
+    // It covers the end of an exclusion whose ally is dead (journal/decisions/1240-arbiters.md). It is off to keep
+    // the search small. Raise it, with `--exclusions`, after a change to `exclusion.rs` or `arbiter.rs`.
+    /// How many nodes outside the group issue warrants.
+    #[arg(long, default_value_t = 0)]
+    pub arbiters: u8,
     // It covers a node that is wrongly presumed dead, in 309,843 states with one crash
     // (journal/decisions/97-copy-first.md). It is off to keep the search small. Use it after a change to
     // removals.
@@ -275,6 +284,16 @@ pub enum Flaw {
     RemovalOnlyOnDisk,
     /// A replica that knows that it has lost its disk does without an excluded peer.
     EmptyDiskTrustsAPact,
+    /// A restarted replica relies on its ally's word without asking whether a warrant of it stands.
+    ArbitersNotAsked,
+    /// A pledge ends when any one of its warrants is revoked.
+    OneRevocationSuffices,
+    /// An emptied arbiter issues the same warrants again.
+    WarrantNamesNoDisk,
+    /// An old disk goes on vouching under other warrants than its ally would revoke.
+    RenewalIgnoresWarrants,
+    /// A replica that is restored with its memory still takes the warrants to stand that stood then.
+    RulingFromBeforeTheRestore,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -292,6 +311,7 @@ pub struct Packet {
 pub struct State {
     /// By node. A node that is not a member has an empty one.
     replicas: [Replica; NODES_MAX],
+    arbiters: Vec<Arbiter>,
     /// By epoch.
     configurations: Vec<Configuration>,
     /// The node that is presumed dead. It keeps running, because the operator may be wrong.
@@ -346,6 +366,9 @@ pub enum Action {
     Lose(Packet),
     /// Sends a proposal to exclude a node, or to be released.
     Negotiate(Packet, Fate),
+    /// Sends a plea to an arbiter.
+    Plead(Packet, Fate),
+    EmptyArbiter(usize),
     Crash(u8),
     /// A crash of the process alone, which keeps its bookmark.
     Kill(u8),
@@ -526,7 +549,9 @@ impl State {
         let absent = || members(self.newest()).filter(|it| !among.contains(it));
         among.iter().any(|me| {
             let peers = Vec::from_iter(self.newest().members().filter(|it| *it != node(*me)));
-            let exclusion = Exclusion::new(self.at(*me).exclusion.promises.clone());
+            let mut promises = self.at(*me).exclusion.promises.clone();
+            promises.pacts.retain(|pact| !promises.warrants.pledged.contains_key(pact));
+            let exclusion = Exclusion::new(promises);
             absent().any(|it| exclusion.awaits_refusal_from(node(it), &peers))
         })
     }
@@ -587,9 +612,9 @@ impl RecoveryModel {
         let is_recovery = matches!(packet.message, Message::Question | Message::Answer { .. });
         let flaw = if is_recovery { Flaw::AnswerAcrossEpochs } else { Flaw::RaftAcrossEpochs };
         let known = state.known_to(packet.to);
-        (u64::from(packet.epoch) == known.epoch || self.has(flaw))
-            && known.has_member(node(packet.from))
-            && known.has_member(node(packet.to))
+        let is_from_a_peer = (u64::from(packet.epoch) == known.epoch || self.has(flaw))
+            && known.has_member(node(packet.from));
+        (is_from_a_peer || is_arbiter(packet.from)) && known.has_member(node(packet.to))
     }
 
     fn tell_of_restart(&self, state: &mut State, to: u8, restarted: u8) {
@@ -614,9 +639,16 @@ impl RecoveryModel {
     fn renew_nonce(&self, state: &mut State, me: u8, unless: Flaw) {
         let is_stale = |node| node == me && !self.has(unless);
         for mut packet in std::mem::take(&mut state.delayed) {
-            packet.is_from_earlier_life |=
-                packet.message == Message::Question && is_stale(packet.from);
-            if !(matches!(packet.message, Message::Answer { .. }) && is_stale(packet.to)) {
+            use Message::{
+                Amend, Amended, Answer, Plea, Pledge, Propose, Question, Refuse, Ruling,
+            };
+            let asks = matches!(packet.message, Question | Propose(_) | Amend(_) | Plea(_));
+            let answers = matches!(
+                packet.message,
+                Answer { .. } | Pledge(..) | Refuse | Amended(_) | Ruling(_)
+            );
+            packet.is_from_earlier_life |= asks && is_stale(packet.from);
+            if !(answers && is_stale(packet.to)) {
                 state.delayed.insert(packet);
             }
         }
@@ -635,6 +667,9 @@ impl RecoveryModel {
         if fate == Fate::Delayed {
             state.delayed.insert(packet);
             return;
+        }
+        if is_arbiter(packet.to) {
+            return self.plead(state, packet, fate);
         }
         if !self.is_heard(state, &packet) {
             return;
@@ -690,16 +725,20 @@ impl RecoveryModel {
             _ if self.has(Flaw::LateAnswers) || state.proposals == 0 => return,
             Message::Question => (true, true),
             Message::Propose(wish) => (wish.is_some(), wish.is_none()),
+            Message::Amend(_) if state.at(me).exclusion.promises.vouches => (false, true),
             _ => return,
         };
         for mut packet in std::mem::take(&mut state.delayed) {
             let is_void = match packet.message {
-                Message::Pledge(_) | Message::Propose(Some(_)) => refuses,
+                Message::Pledge(..) | Message::Propose(Some(_)) => refuses,
                 Message::Refuse | Message::Propose(None) => pledges,
+                Message::Amend(_) | Message::Amended(_) => pledges,
                 _ => false,
             };
             match packet.message {
-                Message::Propose(_) => packet.is_from_earlier_life |= is_void && packet.from == me,
+                Message::Propose(_) | Message::Amend(_) => {
+                    packet.is_from_earlier_life |= is_void && packet.from == me
+                }
                 _ if is_void && packet.to == me => continue,
                 _ => {}
             }
@@ -719,11 +758,15 @@ impl RecoveryModel {
         let packets = wishes
             .chain(releases)
             .map(|(to, wish)| state.packet(from, to.0 as u8, Message::Propose(wish)));
-        packets.filter(|_| sender.recovery.may_acknowledge()).collect()
+        let amendment = exclusion.amendment().filter(|_| sender.recovery.is_done());
+        let amendment =
+            amendment.map(|(to, it)| state.packet(from, to.0 as u8, Message::Amend(it)));
+        packets.chain(amendment).filter(|_| sender.recovery.may_acknowledge()).collect()
     }
 
-    /// These replicas ask each other to be released from any exclusion.
+    /// These replicas ask their arbiters and each other to be released from any exclusion.
     fn readmit(&self, state: &mut State, among: &[u8]) {
+        among.iter().for_each(|me| self.revoke(state, *me));
         for (from, to) in among.iter().flat_map(|from| among.iter().map(move |to| (*from, *to))) {
             if from != to && state.at(from).exclusion.is_in_force() {
                 self.send(state, state.packet(from, to, Message::Propose(None)), Fate::Arrives);
@@ -731,7 +774,7 @@ impl RecoveryModel {
         }
     }
 
-    /// If two of three replicas vouch for each other, they need only each other, even if both restart.
+    /// If two of three replicas vouch for each other, they need only each other and an arbiter, even if both restart.
     fn two_suffice(&self, state: &State) -> bool {
         let all: Vec<u8> = members(state.newest()).collect();
         let vouches = |me: u8, peer: u8, third: u8| {
@@ -739,6 +782,7 @@ impl RecoveryModel {
             state.known_to(me) == state.newest()
                 && exclusion.pact() == Some(Pact { ally: node(peer), excluded: node(third) })
                 && exclusion.promises.vouches
+                && self.has_a_standing_word(state, me, peer, third)
                 && !state.at(me).doubts_pacts(self.context(state.newest()))
         };
         let [x, y, z] = all[..] else { return true };
@@ -756,7 +800,7 @@ impl RecoveryModel {
         })
     }
 
-    /// The exception is a third replica that is the ally of an exclusion, which is the known issue K2c.
+    /// The exception is a third replica that is the ally of a pledge without warrants, which is the known issue K2c.
     fn kill_needs_no_third(&self, state: &State) -> bool {
         // A lost entry shows here first, which would hide the property that a flaw really breaks.
         if !self.bookmarks
@@ -804,6 +848,7 @@ impl RecoveryModel {
         // Everyone asks once. A replica that was told of a loss which has since been made good may take the
         // next bad disk for a second one, and must then ask again.
         let misled = Vec::from_iter(among.iter().filter(|me| state.believes_in_a_past_loss(**me)));
+        among.iter().for_each(|me| self.consult(&mut state, *me));
         among.iter().chain(misled).for_each(|me| self.talk(&mut state, *me, among));
         self.readmit(&mut state, among);
         let may_campaign = among.iter().copied().filter(|me| self.may_campaign(&state, *me));
@@ -836,7 +881,7 @@ impl RecoveryModel {
     /// A move must not use up the group's tolerance of one failure. This holds whenever all the voters
     /// have recovered, which is how the real coordinator leaves them unless a node is down.
     ///
-    /// The failure of an ally during an exclusion is left out. That is the known issue K2c, whose own test is
+    /// The failure of the ally of a pledge without warrants is left out. That is the known issue K2c, whose own test is
     /// in `histories.rs`.
     fn survives_one_failure(&self, state: &State) -> bool {
         let newest = state.newest();
@@ -844,7 +889,7 @@ impl RecoveryModel {
         let has_recovered =
             |me| state.known_to(me).has_member(node(me)) && state.at(me).recovery.is_done();
         let without = |failed| voters().filter(|it| *it != failed).collect::<Vec<_>>();
-        self.epochs == 0
+        (self.epochs == 0 && self.arbiters == 0)
             || newest.replicas.len() < 3
             || state.removed_member().is_some()
             || !voters().all(has_recovered)
@@ -984,6 +1029,7 @@ impl Model for RecoveryModel {
     fn init_states(&self) -> Vec<State> {
         let first = State {
             replicas: std::array::from_fn(|me| Replica::recovered(me as u8, Disk::default())),
+            arbiters: vec![Arbiter::default(); self.arbiters.into()],
             configurations: vec![Configuration {
                 epoch: 0,
                 replicas: (0..self.replicas).map(node).collect(),
@@ -1066,6 +1112,9 @@ impl Model for RecoveryModel {
                     actions.extend(fates.iter().map(|it| Action::Negotiate(packet.clone(), *it)));
                 }
             }
+            for packet in self.pleas(state, me) {
+                actions.extend(fates.iter().map(|fate| Action::Plead(packet.clone(), *fate)));
+            }
             let newer = replica.disk.epoch + 1..state.configurations.len() as u8;
             let newer = newer.filter(|epoch| state.is_worth_adopting(me, *epoch));
             actions.extend(newer.map(|epoch| Action::Adopt(me, epoch)));
@@ -1073,6 +1122,7 @@ impl Model for RecoveryModel {
         }
         self.changes(state, actions);
         self.absences(state, actions);
+        self.arbiter_faults(state, actions);
         for packet in &state.delayed {
             actions.extend(fates.iter().map(|fate| Action::Deliver(packet.clone(), *fate)));
             actions.push(Action::Lose(packet.clone()));
@@ -1095,9 +1145,10 @@ impl Model for RecoveryModel {
                 state.reads += 1;
                 state.at_mut(me).begin_read(before.reads, is_stale);
             }
-            Action::Send(packet, fate) | Action::Deliver(packet, fate) => {
-                self.send(&mut state, packet, fate);
-            }
+            Action::Send(packet, fate)
+            | Action::Deliver(packet, fate)
+            | Action::Plead(packet, fate) => self.send(&mut state, packet, fate),
+            Action::EmptyArbiter(arbiter) => state.arbiters[arbiter].empty(),
             Action::Negotiate(packet, fate) => {
                 state.proposals += 1;
                 self.send(&mut state, packet, fate);

@@ -2,7 +2,8 @@
 //! node's replica does.
 
 use waypoint_map::{Configuration, NodeId};
-use waypoint_node::exclusion::{Exclusion, Pact, Pledge, Promises, Stance};
+use waypoint_node::arbiter::{Plea, Ruling, Warrants};
+use waypoint_node::exclusion::{Exclusion, Pact, Pledge, Promises, Stance, Terms};
 use waypoint_node::halt::find_halt;
 use waypoint_node::provenance::{ANY_POSITION, History, Provenance, Reach};
 use waypoint_node::recovery::{Answer, Position, Recovery};
@@ -43,13 +44,17 @@ pub enum Message {
     Answer {
         term: u8,
         last: Position,
-        stance: Stance,
+        stance: (Stance, Terms),
         is_lost: bool,
     },
     /// The receiver may agree or not, so the model chooses: with no node, it refuses.
     Propose(Option<u8>),
-    Pledge(Pledge),
+    Pledge(Pledge, Warrants),
     Refuse,
+    Amend(Warrants),
+    Amended(Warrants),
+    Plea(Plea),
+    Ruling(Ruling),
     WantVote {
         term: u8,
         last: Position,
@@ -340,6 +345,8 @@ impl Replica {
     pub fn recover_again(&mut self, context: Context<'_>) {
         self.take_role(Role::Follower);
         self.may_skip = false;
+        self.exclusion
+            .retain_standing(|_, _| context.flaw == Some(Flaw::RulingFromBeforeTheRestore));
         self.recovery = context.new_recovery(self.me, self.disk.removed);
     }
 
@@ -392,8 +399,18 @@ impl Replica {
             }
             _ if self.disk.removed == Some(from) => Outcome::Nothing,
             Message::Propose(wish) => self.handle_proposal(from, wish.map(node), context),
-            Message::Pledge(pledge) => {
-                self.exclusion.handle_pledge(node(from), pledge);
+            Message::Pledge(pledge, warrants) => {
+                self.exclusion.handle_pledge(node(from), pledge, warrants);
+                Outcome::Nothing
+            }
+            Message::Amend(warrants) => (self.exclusion.amend(node(from), warrants))
+                .map_or(Outcome::Nothing, |it| Outcome::Reply(Message::Amended(it))),
+            Message::Amended(warrants) => {
+                self.exclusion.handle_amended(node(from), warrants);
+                Outcome::Nothing
+            }
+            Message::Ruling(ruling) => {
+                self.handle_ruling(ruling, flaw);
                 Outcome::Nothing
             }
             Message::Refuse => {
@@ -442,6 +459,15 @@ impl Replica {
         self.advance_exclusion(context);
     }
 
+    fn handle_ruling(&mut self, ruling: Ruling, flaw: Option<Flaw>) {
+        if flaw == Some(Flaw::OneRevocationSuffices) && ruling.plea.revoke.is_some() {
+            for (_, plea) in Vec::from_iter(self.exclusion.revocations_for(ruling.plea.pact)) {
+                self.exclusion.handle_ruling(Ruling { plea, ..ruling });
+            }
+        }
+        self.exclusion.handle_ruling(ruling);
+    }
+
     fn ignores(&self, peer: u8, Context { configuration, flaw, .. }: Context<'_>) -> bool {
         match flaw {
             Some(Flaw::HearTheExcluded) => false,
@@ -460,19 +486,19 @@ impl Replica {
         if !has_recovered || !self.exclusion.may_enter(pact) {
             return Outcome::Nothing;
         }
-        self.exclusion.enter(pact);
+        let warrants = self.exclusion.enter(pact);
         let (term, position) = match flaw {
             Some(Flaw::VouchWhileBehind) => Default::default(),
             _ => (self.disk.term.into(), self.last()),
         };
-        Outcome::Reply(Message::Pledge(Pledge { excluded, term, position }))
+        Outcome::Reply(Message::Pledge(Pledge { excluded, term, position }, warrants))
     }
 
     fn take_answer(
         &mut self,
         from: u8,
         answer: Answer,
-        mut stance: Stance,
+        (mut stance, mut terms): (Stance, Terms),
         context: Context<'_>,
     ) -> Option<u64> {
         match context.flaw {
@@ -480,12 +506,20 @@ impl Replica {
                 return self.recovery.handle_answer(node(from), answer);
             }
             Some(Flaw::TrustOwnExclusion) if self.exclusion.is_in_force() => {
-                stance = self.exclusion.stance_towards(node(from), false);
+                (stance, _) = self.exclusion.stance_towards(node(from), false);
+            }
+            Some(Flaw::RenewalIgnoresWarrants) => terms.pledged.clear(),
+            Some(Flaw::ArbitersNotAsked) if let Some(excluded) = stance.excluded => {
+                let plea = Plea { pact: Pact { ally: node(from), excluded }, revoke: None };
+                for &standing in &terms.vouched {
+                    self.exclusion.handle_ruling(Ruling { plea, standing });
+                }
             }
             _ => {}
         }
         let is_doubted = self.doubts_pacts(context);
-        self.exclusion.handle_answer(node(from), (answer, stance), is_doubted, &mut self.recovery)
+        let heard = (answer, stance, terms);
+        self.exclusion.handle_answer(node(from), heard, is_doubted, &mut self.recovery)
     }
 
     fn advance_exclusion(&mut self, context: Context<'_>) {
@@ -546,7 +580,7 @@ impl Replica {
         &mut self,
         from: u8,
         theirs: Answer,
-        stance: Stance,
+        stance: (Stance, Terms),
         context: Context<'_>,
     ) -> Outcome {
         if let Some(highest) = self.take_answer(from, theirs, stance, context) {

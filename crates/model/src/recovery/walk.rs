@@ -65,9 +65,9 @@ impl RecoveryModel {
 impl Action {
     fn nodes(&self) -> (u8, u8) {
         match *self {
-            Action::Send(ref packet, _) | Action::Negotiate(ref packet, _) => {
-                (packet.from, packet.to)
-            }
+            Action::Send(ref packet, _)
+            | Action::Negotiate(ref packet, _)
+            | Action::Plead(ref packet, _) => (packet.from, packet.to),
             Action::Adopt(me, _)
             | Action::Campaign(me)
             | Action::Read(me)
@@ -81,6 +81,7 @@ impl Action {
             Action::Send(..) | Action::Adopt(..) | Action::Move(_) | Action::Grow => 1.0,
             Action::Excuse(_) | Action::LearnRemoval(_) | Action::Refill(_) => 1.0,
             Action::Negotiate(..) | Action::Read(_) | Action::Skip(..) => 0.3,
+            Action::Plead(..) => 0.2,
             Action::Campaign(_) | Action::Deliver(..) | Action::Propose(_) => 0.1,
             _ => 0.01,
         };

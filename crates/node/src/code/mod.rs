@@ -96,6 +96,7 @@ impl Code {
             | BlobKey::DiskId
             | BlobKey::Bookmark
             | BlobKey::Lineages
+            | BlobKey::Revocations
             | BlobKey::Intact => {}
             BlobKey::Module(hash) => {
                 let module = Module::from_bytes(data).ok().filter(|it| it.hash() == hash)?;

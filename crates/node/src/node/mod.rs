@@ -5,6 +5,7 @@
 //! one round of work, and `replicas.rs` carries out what the replicas ask for.
 
 mod advance;
+mod arbitration;
 mod balancing;
 mod early;
 mod first_map;
@@ -119,6 +120,7 @@ pub struct Node {
     nonce: Incarnation,
     bookmarks: Bookmarks,
     lineages: lineage::Lineages,
+    revocations: arbitration::StoredRevocations,
 
     // The cluster.
     topology: Arc<Topology>,
@@ -210,6 +212,7 @@ impl Node {
             flusher: Flusher::recover(&stored, now.moment),
             demand_flushes_at: now.moment,
             lineages: lineage::Lineages::recover(&stored),
+            revocations: arbitration::StoredRevocations::recover(&stored),
             salvage: Salvage::recover(&stored.blobs),
             code: Code::recover(settings.clone(), stored.blobs, now.moment, &mut writer),
             hints: Hints::default(),

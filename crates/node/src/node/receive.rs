@@ -5,10 +5,11 @@ use waypoint_place::PlaceId;
 
 use super::Node;
 use crate::disk::{GroupId, Room};
+use crate::exclusion::Terms;
 use crate::interface::{Output, Response};
 use crate::net::News;
 use crate::now::Now;
-use crate::packet::{Item, Lane, Packet};
+use crate::packet::{Item, Lane, Packet, Word};
 use crate::replica::{Input, Leadership};
 
 impl Node {
@@ -50,7 +51,9 @@ impl Node {
         if news.has_revived {
             self.uptimes.greet(now.moment, &mut self.peers, from);
             self.announce_lineage(from);
+            self.share_revocations(from);
             self.post_to_replicas_with(from, Input::PeerRevived);
+            self.wake_replicas_that_miss_a_peer();
         }
         for item in packet.items {
             if self.must_ignore(packet.map_version, &item) {
@@ -85,7 +88,9 @@ impl Node {
                 map_version < map.slot_assignment(METADATA_GROUP).founded
             }
             // The newer map may show that this node is no longer new, and so has started from an old disk.
-            Item::Question { group, .. } | Item::Answer { group, .. } => {
+            Item::Question { group, .. }
+            | Item::Answer { group, .. }
+            | Item::Warranted { group, .. } => {
                 map_version > map.version
                     && !self.freshness.is_confirmed_since_start()
                     && map.is_new_in(group.place(), self.me)
@@ -144,7 +149,7 @@ impl Node {
     pub fn handle_refused(&mut self, now: Now, peer: NodeId) {
         self.note_input(now);
         if self.peers.note_refused(peer) {
-            self.wake_replicas_with(peer);
+            self.wake_replicas_that_miss_a_peer();
         }
     }
 
@@ -152,12 +157,7 @@ impl Node {
         self.counters.neighbours_lost += 1;
         self.health.forget(peer);
         self.router.handle_unreachable(self.now.moment, peer);
-        self.wake_replicas_with(peer);
-    }
-
-    /// Waking the replicas is enough, because their view shows the state of each node.
-    fn wake_replicas_with(&mut self, peer: NodeId) {
-        self.groups_with(peer).into_iter().for_each(|id| self.scheduler.wake(id));
+        self.wake_replicas_that_miss_a_peer();
     }
 
     /// The groups that this node shares with the peer.
@@ -192,17 +192,18 @@ impl Node {
                 }
                 self.scheduler.post(group, Input::Question { from, epoch, nonce });
             }
-            Item::Answer { nonce, .. } if nonce != self.nonce => {}
-            Item::Answer { group, epoch, answer, stance, lineage, .. } => {
-                if self.check_lineage(from, Some(group), lineage) {
-                    let doubt = self.doubt_of_ally(group);
-                    let input = Input::Answer { from, epoch, answer, stance, doubt };
-                    self.scheduler.post(group, input);
-                }
+            Item::Answer { group, epoch, nonce, answer, stance, lineage } => {
+                let word = Word::Answer { nonce, answer, stance, lineage };
+                self.handle_word(from, group, epoch, (word, Terms::default()));
             }
             Item::Exclusion { group, epoch, message } => {
-                self.scheduler.post(group, Input::Exclusion { from, epoch, message });
+                self.handle_word(from, group, epoch, (Word::Exclusion(message), Terms::default()));
             }
+            Item::Warranted { group, epoch, word } => self.handle_word(from, group, epoch, *word),
+            Item::Plea { group, nonce, plea } => self.handle_plea(from, group, nonce, plea),
+            Item::Ruling { nonce, .. } if nonce != self.nonce => {}
+            Item::Ruling { group, ruling, .. } => self.handle_ruling(group, ruling),
+            Item::Revocations(shared) => self.handle_revocations(shared),
             Item::OtherHistory { group, epoch, history } => {
                 self.scheduler.post(group, Input::OtherHistory { from, epoch, history });
             }
@@ -307,6 +308,28 @@ impl Node {
                 self.handle_response(call, Response::NodeMetrics(metrics));
             }
         }
+    }
+
+    fn handle_word(
+        &mut self,
+        from: NodeId,
+        group: GroupId,
+        epoch: u64,
+        (word, terms): (Word, Terms),
+    ) {
+        let input = match word {
+            Word::Answer { nonce, answer, stance, lineage } => {
+                if nonce != self.nonce || !self.check_lineage(from, Some(group), lineage) {
+                    return;
+                }
+                let (doubt, terms) = (self.doubt_of_ally(group), Box::new(terms));
+                Input::Answer { from, epoch, answer, stance, terms, doubt }
+            }
+            Word::Exclusion(message) => {
+                Input::Exclusion { from, epoch, message, warrants: terms.pledged }
+            }
+        };
+        self.scheduler.post(group, input);
     }
 
     /// Gives the input to the replica that answers for the place, or tells the sender that it is not

@@ -3,6 +3,8 @@
 //! Such a replica could take part in Raft at once. It asks its peers all the same, because their answers also show
 //! a second history or two lost disks. It relies on its own disk only to do without a peer that is dead.
 
+use waypoint_map::NodeId;
+
 use super::Replica;
 use super::view::View;
 
@@ -29,11 +31,15 @@ impl Replica {
 
     fn skip_dead_peers(&mut self, view: &View) {
         let is_connecting = view.now.since(self.opened_at) < view.settings.dead_after;
-        if is_connecting || !self.slots.has_quorum(|node| view.is_alive(node)) {
+        if !self.slots.has_quorum(|node| view.is_alive(node)) {
             return;
         }
         let had_its_answers = self.recovery.may_acknowledge();
-        for peer in self.slots.recovery_peers.iter().filter(|peer| !view.is_alive(**peer)) {
+        // A peer that another wants to exclude is not just slow to connect.
+        let is_dead = |peer: &&NodeId| {
+            !view.is_alive(**peer) && (!is_connecting || self.talks.proposed == Some(**peer))
+        };
+        for peer in self.slots.recovery_peers.iter().filter(is_dead) {
             self.recovery.skip(*peer);
         }
         if !had_its_answers && self.recovery.may_acknowledge() {

@@ -11,8 +11,9 @@ use waypoint_place::{
 };
 
 use super::standby::{Standby, StoredAppend};
+use crate::arbiter::{Ruling, Warrants};
 use crate::disk::{GroupId, Write};
-use crate::exclusion::Stance;
+use crate::exclusion::{Stance, Terms};
 use crate::flush::{Flushed, Generation, Part};
 use crate::job::Work;
 use crate::packet::{Call, ExclusionMessage, Item, Lane, Notice, RaftMessage};
@@ -42,13 +43,17 @@ pub enum Input {
         epoch: u64,
         answer: Answer,
         stance: Stance,
+        terms: Box<Terms>,
         doubt: crate::exclusion::Doubt,
     },
     Exclusion {
         from: NodeId,
         epoch: u64,
         message: ExclusionMessage,
+        warrants: Warrants,
     },
+    /// The plea must have had the node's current nonce.
+    Ruling(Ruling),
     OtherHistory {
         from: NodeId,
         history: History,

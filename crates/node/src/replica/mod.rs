@@ -14,6 +14,7 @@
 //! Each submodule, such as `election`, has its own state. It gets the other parts of the replica that it
 //! needs as arguments.
 
+mod arbitration;
 mod backup;
 mod checkpoint;
 mod election;
@@ -106,8 +107,11 @@ pub struct Replica {
     /// When to next ask the peers whose answers recovery still needs.
     ask_at: Moment,
     opened_at: Moment,
+    /// The last that came while recovery was waiting for a dead peer.
+    held_pre_vote: Option<Box<Input>>,
     exclusion: Exclusion,
     talks: Talks,
+    pleas: arbitration::Pleas,
     /// Why the last answers did not let recovery go on.
     halt: Option<Halt>,
     /// Where the log ended when it was opened, and what its answers say of that, if its files had been moved.
@@ -205,8 +209,10 @@ impl Replica {
             ask_at: view.now,
             exclusion: Exclusion::new(stored.exclusion.clone()),
             talks: Talks::new(stored.exclusion.clone()),
+            pleas: Default::default(),
             barrier: None,
             opened_at: view.now,
+            held_pre_vote: None,
             questions: Vec::new(),
             askers: BTreeSet::new(),
             announced: None,
@@ -240,6 +246,9 @@ impl Replica {
     /// Decides whether this replica may take part, and who leads. Returns when to call it again.
     fn advance_standing(&mut self, view: &View) -> Option<Moment> {
         self.advance_recovery(view);
+        if let Some(pre_vote) = self.held_pre_vote.take_if(|_| self.recovery.may_acknowledge()) {
+            self.handle(view, *pre_vote);
+        }
         let recovery = self.ask_peers(view);
         self.advance_backup(view);
         let standing = (&self.recovery, &self.exclusion);
@@ -389,11 +398,11 @@ impl Replica {
             } else if epoch == self.outputs.epoch {
                 let is_learner = self.slots.configuration.learner() == Some(view.me);
                 let answer = self.own_answer(view);
-                let stance = self.exclusion.stance_towards(from, is_learner);
+                let (stance, terms) = self.exclusion.stance_towards(from, is_learner);
                 self.talks.void_proposals();
                 let (group, lineage) = (self.outputs.group, view.lineage);
                 let answer = Item::Answer { group, epoch, nonce, answer, stance, lineage };
-                self.outputs.push(Output::SendOnceSynced(from, answer));
+                self.outputs.push(Output::SendOnceSynced(from, answer.on(terms)));
             }
         }
     }

@@ -153,6 +153,7 @@ impl Replica {
     /// The node has been suspended for long, perhaps as a snapshot, so the disk may be old.
     pub(super) fn handle_suspended(&mut self, view: &View) {
         self.is_intact = false;
+        self.exclusion.retain_standing(|_, _| false);
         if !self.slots.recovery_peers.is_empty() {
             self.raft.step_down();
             self.begin_recovery(view);

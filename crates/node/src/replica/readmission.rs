@@ -6,7 +6,7 @@
 //! either of them hears the peer again, the peer leaves the group, or the two are no longer a quorum.
 //!
 //! The moment is a trade. Before it, a restart of one of the two makes the group wait for the peer. After it,
-//! a death of one of the two makes the group wait for that one, even if the peer returns. No protocol can
+//! a death of one of the two makes the group wait for that one, even if the peer returns. Without arbiters, no protocol can
 //! avoid both (`crates/model` shows why), so the replica goes by who is likely to come back:
 //!
 //! - A peer whose machine refuses connections has crashed, and is excluded soon. That costs nothing,
@@ -21,10 +21,14 @@ use waypoint_place::Moment;
 use super::Replica;
 use super::interface::Output;
 use super::view::View;
+use crate::arbiter::Warrants;
 use crate::disk::Write;
-use crate::exclusion::{Exclusion, Pact, Pledge, Promises};
+use crate::exclusion::{Exclusion, Pact, Pledge, Promises, Terms};
 use crate::packet::{ExclusionMessage, Item, Ticket};
 use crate::timers::backoff;
+
+/// So often a replica asks an ally for its pledge before it waits twice as long.
+const BRISK_TRIES: u32 = 8;
 
 /// A replica's progress in agreeing on an exclusion with its peers.
 #[derive(Default)]
@@ -36,13 +40,19 @@ pub struct Talks {
     pledges: u64,
     refusals: u64,
     /// The peer that was the first to die, and since when it has been dead.
-    missing: Option<(NodeId, Moment)>,
+    pub missing: Option<(NodeId, Moment)>,
+    /// The peer that another has last proposed to exclude, while this replica was recovering.
+    pub proposed: Option<NodeId>,
     /// The pact that this replica wants.
-    wish: Option<Pact>,
+    pub wish: Option<Pact>,
+    /// Whether it would want the one that is in force, but for that one's warrants.
+    is_renewing: bool,
     ask_at: Moment,
     times_asked: u32,
+    /// When to ask the leader again for the entries that a pledge names.
+    hurry_at: Option<Moment>,
     /// The answers that wait until the promises in them have been handed to the disk.
-    answers: Vec<(NodeId, ExclusionMessage)>,
+    answers: Vec<(NodeId, ExclusionMessage, Warrants)>,
 }
 
 impl Talks {
@@ -52,6 +62,10 @@ impl Talks {
 
     pub fn ask_now(&mut self) {
         (self.ask_at, self.times_asked) = Default::default();
+    }
+
+    pub fn ticket(&self, view: &View) -> Ticket {
+        Ticket { nonce: view.nonce, pledges: self.pledges, refusals: self.refusals }
     }
 
     /// Makes the answers to all proposals so far count for nothing.
@@ -85,17 +99,22 @@ impl Replica {
                 && self.recovery.is_done()
         });
         let has_begun = self.talks.wish.is_some() && self.exclusion.is_in_force();
-        (is_near || has_begun) && !self.exclusion.promises.vouches
+        ((is_near || has_begun) && !self.exclusion.promises.vouches)
+            || view.now < self.pleas.renews_until
     }
 
     /// Whether an exclusion is about to end, because all who must agree to that are alive.
     pub(super) fn is_readmitting(&self, view: &View) -> bool {
         let peers = &self.slots.trusted_peers;
         let mut awaited = peers.iter().filter(|it| self.exclusion.awaits_refusal_from(**it, peers));
+        let can_do_without = |peer| {
+            let mut pacts = self.exclusion.promises.pacts.iter();
+            pacts.any(|pact| pact.ally == peer && self.is_revocable(view, *pact))
+        };
         self.exclusion.is_in_force()
             && self.talks.wish.is_none()
             && self.recovery.may_acknowledge()
-            && awaited.all(|peer| view.is_alive(*peer))
+            && awaited.all(|peer| view.is_alive(*peer) || can_do_without(*peer))
     }
 
     pub(super) fn restart_talks(&mut self) {
@@ -131,13 +150,22 @@ impl Replica {
         // In the joint stage of a move, two replicas may be no quorum without the newcomer.
         let wish =
             wish.filter(|it| configuration.is_quorum(|node| [view.me, it.ally].contains(&node)));
+        talks.is_renewing =
+            wish.is_some() && self.exclusion.is_in_force() && self.pleas.ends_exclusion;
+        let wish = wish.filter(|_| !talks.is_renewing);
         if std::mem::replace(&mut talks.wish, wish) != wish {
             talks.ask_now();
         }
         due.filter(|due| view.now < *due)
     }
 
-    pub(super) fn handle_exclusion(&mut self, view: &View, from: NodeId, it: ExclusionMessage) {
+    pub(super) fn handle_exclusion(
+        &mut self,
+        view: &View,
+        from: NodeId,
+        it: ExclusionMessage,
+        warrants: Warrants,
+    ) {
         if !self.slots.trusted_peers.contains(&from) {
             return;
         }
@@ -145,35 +173,49 @@ impl Replica {
             self.update_wish(view, proposed);
         }
         let talks = &mut self.talks;
-        let is_mine = |ticket: Ticket| ticket.nonce == view.incarnation;
+        let is_mine = |ticket: Ticket| ticket.nonce == view.nonce;
         match it {
-            ExclusionMessage::Propose(_, Some(_)) if !self.recovery.is_done() => {}
+            ExclusionMessage::Propose(_, proposed @ Some(_)) if !self.recovery.is_done() => {
+                talks.proposed = proposed
+            }
             ExclusionMessage::Propose(ticket, Some(excluded))
                 if talks.wish == Some(Pact { ally: from, excluded }) =>
             {
-                self.exclusion.enter(Pact { ally: from, excluded });
+                let warrants = self.exclusion.enter(Pact { ally: from, excluded });
                 talks.pledges += 1;
                 talks.ask_at = talks.ask_at.min(view.now + view.settings.search_interval);
                 let (term, position) = (self.raft.term(), self.raft.last_position());
                 let pledge = Pledge { excluded, term, position };
-                talks.answers.push((from, ExclusionMessage::Pledge(ticket, pledge)));
+                talks.answers.push((from, ExclusionMessage::Pledge(ticket, pledge), warrants));
             }
-            ExclusionMessage::Propose(ticket, _) => {
+            ExclusionMessage::Renew(_) if !self.recovery.is_done() => {}
+            ExclusionMessage::Propose(ticket, _) | ExclusionMessage::Renew(ticket) => {
                 self.exclusion.refuse(from);
                 talks.refusals += 1;
-                talks.answers.push((from, ExclusionMessage::Refuse(ticket)));
+                talks.answers.push((from, ExclusionMessage::Refuse(ticket), Warrants::new()));
             }
             ExclusionMessage::Pledge(ticket, pledge) => {
                 if is_mine(ticket)
                     && ticket.refusals == talks.refusals
                     && talks.wish == Some(Pact { ally: from, excluded: pledge.excluded })
                 {
-                    self.exclusion.handle_pledge(from, pledge);
+                    self.exclusion.handle_pledge(from, pledge, warrants);
                 }
             }
             ExclusionMessage::Refuse(ticket) => {
                 if is_mine(ticket) && ticket.pledges == talks.pledges {
                     self.exclusion.handle_refusal(from);
+                }
+            }
+            ExclusionMessage::Amend(ticket) => {
+                if let Some(warrants) = self.exclusion.amend(from, warrants) {
+                    talks.refusals += 1;
+                    talks.answers.push((from, ExclusionMessage::Amended(ticket), warrants));
+                }
+            }
+            ExclusionMessage::Amended(ticket) => {
+                if is_mine(ticket) && ticket.pledges == talks.pledges {
+                    self.exclusion.handle_amended(from, warrants);
                 }
             }
         }
@@ -194,13 +236,37 @@ impl Replica {
             self.outputs.push(Output::Write(Write::Exclusion { group, promises }));
             self.followers.iter_mut().for_each(|follower| follower.expect_progress());
         }
-        for (to, message) in self.talks.answers.drain(..) {
-            let item = Item::Exclusion { group, epoch, message };
+        for (to, message, pledged) in self.talks.answers.drain(..) {
+            let item =
+                Item::Exclusion { group, epoch, message }.on(Terms { pledged, ..Terms::default() });
             self.outputs.push(Output::SendOnceSynced(to, item));
         }
-        let deadlines = [self.update_wish(view, None), self.propose_exclusion(view)];
+        let deadlines = [
+            self.watch_for_a_lapse(view),
+            self.update_wish(view, None),
+            self.propose_exclusion(view),
+            self.hurry_to_vouch(view),
+            self.plead(view),
+            self.ask_to_amend(view),
+        ];
         // An election may have become possible.
         deadlines.into_iter().flatten().chain(has_changed.then_some(view.now)).min()
+    }
+
+    /// A replica vouches only once it has its ally's entries, and a leader whose packets are lost sends ever more seldom.
+    fn hurry_to_vouch(&mut self, view: &View) -> Option<Moment> {
+        let is_behind = self.exclusion.has_pledge() && !self.exclusion.promises.vouches;
+        let next = view.now + view.settings.ask_again_after / 2;
+        let mut due = self.talks.hurry_at.take().unwrap_or(next);
+        if !is_behind || self.talks.wish.is_none() {
+            return None;
+        }
+        if due <= view.now {
+            self.ask_for_entries(view);
+            due = next;
+        }
+        self.talks.hurry_at = Some(due);
+        Some(due)
     }
 
     fn propose_exclusion(&mut self, view: &View) -> Option<Moment> {
@@ -216,13 +282,20 @@ impl Replica {
         let mut peers = self.slots.trusted_peers.iter().filter(is_wanted).peekable();
         peers.peek()?;
         if talks.ask_at <= view.now {
-            talks.ask_at = view.now + backoff(view.settings.ask_again_after, talks.times_asked);
+            // An ally that has agreed does not refuse, so its silence is most likely a loss of packets.
+            let pause = match wish.is_some() && exclusion.is_in_force() {
+                true => backoff(view.settings.ask_again_after / 2, talks.times_asked / BRISK_TRIES),
+                false => backoff(view.settings.ask_again_after, talks.times_asked),
+            };
+            talks.ask_at = view.now + pause;
             talks.times_asked = talks.times_asked.saturating_add(1);
             let (group, epoch) = (self.outputs.group, self.outputs.epoch);
-            let (pledges, refusals) = (talks.pledges, talks.refusals);
-            let ticket = Ticket { nonce: view.incarnation, pledges, refusals };
+            let ticket = talks.ticket(view);
             for peer in peers {
-                let message = ExclusionMessage::Propose(ticket, wish.map(|it| it.excluded));
+                let message = match talks.is_renewing {
+                    true => ExclusionMessage::Renew(ticket),
+                    false => ExclusionMessage::Propose(ticket, wish.map(|it| it.excluded)),
+                };
                 self.outputs.push(Output::Send(*peer, Item::Exclusion { group, epoch, message }));
             }
         }

@@ -26,7 +26,10 @@ impl Replica {
             | Input::Exclusion { epoch, .. }
             | Input::OtherHistory { epoch, .. }
                 if epoch != self.outputs.epoch => {}
-            Input::Exclusion { from, message, .. } => self.handle_exclusion(view, from, message),
+            Input::Exclusion { from, message, warrants, .. } => {
+                self.handle_exclusion(view, from, message, warrants)
+            }
+            Input::Ruling(ruling) => self.handle_ruling(view, ruling),
             Input::Raft { from, term, message, clock, history, .. } => {
                 self.handle_raft(view, from, term, message, clock, history);
             }
@@ -35,16 +38,19 @@ impl Replica {
                 self.questions.push((from, Question { epoch, nonce }));
             }
             Input::Answer { answer, .. } if answer.term >= NUMBER_MAX => {}
-            Input::Answer { from, answer, stance, doubt, .. } => {
+            Input::Answer { from, answer, stance, terms, doubt, .. } => {
                 let is_doubted = match doubt {
                     Doubt::Never => false,
                     Doubt::IfDataIsLost => self.outputs.provenance.has_lost_data(),
                     Doubt::Always => true,
                 };
                 let recovery = &mut self.recovery;
-                if let Some(term) =
-                    self.exclusion.handle_answer(from, (answer, stance), is_doubted, recovery)
-                    && self.examine_answers(view)
+                if let Some(term) = self.exclusion.handle_answer(
+                    from,
+                    (answer, stance, *terms),
+                    is_doubted,
+                    recovery,
+                ) && self.examine_answers(view)
                 {
                     // Before the group's first election, the disk would otherwise be blank again, and so lost.
                     let least = u64::from(self.outputs.provenance.lost.is_some());
@@ -141,7 +147,7 @@ impl Replica {
 
     /// Answers a heartbeat that the leader has yet to send, which makes Raft send whatever is missing. The
     /// answer acknowledges no entry and no round of reads, so it promises nothing.
-    fn ask_for_entries(&mut self, view: &View) {
+    pub(super) fn ask_for_entries(&mut self, view: &View) {
         if let Some(leader) = self.raft.leader().filter(|it| self.listens_to(*it))
             && self.recovery.may_acknowledge()
         {
@@ -216,8 +222,24 @@ impl Replica {
         clock: Option<(Timestamp, u64)>,
         history: History,
     ) {
+        if !self.recovery.may_acknowledge() {
+            // Its sender would ask again only after an ever longer pause.
+            if matches!(message, RaftMessage::WantVote { is_pre_vote: true, .. })
+                && self.slots.recovery_peers.iter().any(|peer| !view.is_alive(*peer))
+            {
+                let epoch = self.outputs.epoch;
+                self.held_pre_vote = Some(Box::new(Input::Raft {
+                    from,
+                    epoch,
+                    term,
+                    message,
+                    clock: None,
+                    history,
+                }));
+            }
+            return;
+        }
         if !self.listens_to(from)
-            || !self.recovery.may_acknowledge()
             || !self.raft.is_possible(term, &message)
             || !has_readable_records(&message)
             || !self.hear_history(term, &message, history)

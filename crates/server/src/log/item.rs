@@ -9,6 +9,7 @@
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use waypoint_node::exclusion::{Promises, StoredWarrants};
 use waypoint_node::{BlobKey, Checkpoint, Entry, GroupId, Stored, Write};
 
 use super::frame::{Draft, encode_onto};
@@ -90,7 +91,11 @@ fn add(
             draft.put(Key::Group(group, Part::Checkpoint), encode(buffer, &(index, term)), data);
         }
         Write::Exclusion { group, ref promises } => {
-            draft.put(Key::Group(group, Part::Exclusion), encode(buffer, promises), &Bytes::new());
+            let value = match promises.warrants == StoredWarrants::default() {
+                true => encode(buffer, promises),
+                false => encode(buffer, &(promises, &promises.warrants)),
+            };
+            draft.put(Key::Group(group, Part::Exclusion), value, &Bytes::new());
         }
         Write::Provenance { group, provenance } => {
             draft.put(
@@ -120,7 +125,12 @@ pub fn add_item(stored: &mut Stored, key: Key, value: Bytes) -> Option<()> {
         Part::HardState => {
             (group.term, group.vote, group.commit, group.led_term) = split(&value)?.0
         }
-        Part::Exclusion => group.exclusion = split(&value)?.0,
+        Part::Exclusion => {
+            let (promises, rest) = split(&value)?;
+            let warrants =
+                if rest.is_empty() { StoredWarrants::default() } else { split(&rest)?.0 };
+            group.exclusion = Promises { warrants, ..promises };
+        }
         Part::Provenance => group.provenance = split(&value)?.0,
         Part::Checkpoint => {
             let ((index, term), data) = split(&value)?;

@@ -275,3 +275,22 @@ fn a_founding_does_without_an_absent_machine_although_a_process_is_killed_in_the
         assert_eq!(told, Ok(()), "after {millis} ms");
     }
 }
+
+/// This is the known issue OP5. After its reboot, the disk of n0 may be an image from before a founding with n2.
+#[test]
+#[should_panic(expected = "the founding waits for the absent machine")]
+fn two_machines_found_a_cluster_although_one_reboots_after_it_was_named() {
+    let sim = &Sim::unobserved(cluster(3, 1));
+    let told = sim.drive(async {
+        cut(sim, N0, N1);
+        [N0, N1].into_iter().try_for_each(|node| sim.world().start(node))?;
+        wait_until(sim, "n0 has the first map", || status(sim, N0).map_version > 0).await?;
+        sim.world().stop(N0, Stop::PowerLost)?;
+        sim.world().start(N0)?;
+        heal(sim);
+        let session = sim.at_most(30 * SECOND, write(sim, PLACE)).await;
+        require!(session.is_some(), "the founding waits for the absent machine");
+        Ok(())
+    });
+    assert_eq!(told, Ok(()));
+}

@@ -104,6 +104,7 @@ fn role(item: &Item) -> Option<Role> {
         Item::Command { .. } | Item::CommandProbe { .. } => Role::Request,
         _ if item.asks_to_take_part() => Role::Request,
         Item::WantCommand { .. } | Item::Answer { .. } | Item::Superseded { .. } => Role::Answer,
+        Item::Ruling { .. } | Item::Warranted { .. } | Item::Revocations(_) => Role::Answer,
         Item::WhoLeads(_) | Item::WantStatus(_) | Item::WantMetrics { .. } => Role::Question,
         Item::WantReport | Item::WantManifest(_) | Item::WantModules(_) => Role::Question,
         Item::Reply { .. } | Item::Leader { .. } | Item::Status(..) => Role::Answer,

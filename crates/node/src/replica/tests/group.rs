@@ -405,13 +405,15 @@ impl Group {
                         epoch,
                         answer,
                         stance,
+                        terms: Default::default(),
                         doubt: crate::exclusion::Doubt::IfDataIsLost,
                     },
                 )
             }
-            Item::Exclusion { epoch, message, .. } => {
-                (describe_exclusion(message), Input::Exclusion { from, epoch, message })
-            }
+            Item::Exclusion { epoch, message, .. } => (
+                describe_exclusion(message),
+                Input::Exclusion { from, epoch, message, warrants: [].into() },
+            ),
             Item::OtherHistory { epoch, history, .. } => {
                 ("other history".to_owned(), Input::OtherHistory { from, epoch, history })
             }
@@ -469,6 +471,7 @@ fn describe_exclusion(message: ExclusionMessage) -> String {
         ExclusionMessage::Propose(_, None) => "release me".to_owned(),
         ExclusionMessage::Pledge(_, it) => format!("pledge, log ends at {}", at(it.position)),
         ExclusionMessage::Refuse(..) => "refusal".to_owned(),
+        other => format!("{other:?}"),
     }
 }
 
