@@ -21,7 +21,9 @@ A counter that rehearsals share with their leader was rejected: it would put a l
 
 **Test.** `transaction_blocks_that_run_side_by_side_share_no_time` and `later_blocks_get_the_time_that_one_has_needed`.
 
-**Cost.** A block that reads the time over 64 times runs twice. Of those that read it 5 to 64 times, only a leader's first do.
+**Cost.** A block that reads the time over 64 times runs twice. Of those that read it 5 to 64 times, only a leader's first do, since a first ticket is 4 microseconds wide.
+So a block that reads the time five times may use up a sequence's numbers, and its own time, twice. Release 0.4 ran it once. A first ticket of 64 (`blocks_width_micros` in `spans.rs`) would spare it that.
+That has not been tried: it changes every block's times, and so what the simulator's seeds do.
 
 **Left.** A step that reads the time over 100,000 times, and neither writes nor sends, passes for a loop that waits, and claims nothing. Otherwise one `while now() < end` would stop every timed step of its place. It has a `known_issue_…` test.
 So has a clock that goes back by over 2 s (`time_order.rs`): the place could keep the order only by waiting that long, or by keeping a wrong time for good.

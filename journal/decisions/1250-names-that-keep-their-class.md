@@ -1,5 +1,7 @@
 # 1250. Names that keep their class
 
+[Decision 1270](1270-a-build-knows-its-clusters-format.md) has replaced what this says about builds.
+
 ## The problem
 
 CPython keeps the class of a keyword such as an enum's member ([CE7](../bugs/CE7-a-keyword-loses-its-class.md)). Such a key then reaches instances, where a node of release 0.4 does not find it ([DB5](../bugs/DB5-an-attribute-vanishes-at-an-older-node.md)).

@@ -32,3 +32,14 @@ and a change to a schedule needs `once` (P98, where the page on the API contradi
 | test | was the old test wrong? | verdict |
 |---|---|---|
 | `wakeups`: the gate's row holds a time ([ED9](../bugs/ED9-a-gate-raced-with-its-own-storm.md)) | Yes, in its scene. Its own write raced with the load that it set off. | As strict. The counts, sizes and limits are the same, only the small children sleep longer, and the large agents wake closer together. A write amid the wakeups was met only by chance, and is now not met. `wakeups:timers` ignores the time and wakes every 30 s, so its write can still fall among the wakeups. It was read, not run. |
+
+## Four more
+
+Another reader (a model), which wrote none of these changes either, read them and the code behind them.
+
+| test | was the old test wrong? | verdict |
+|---|---|---|
+| `transaction_blocks_that_run_side_by_side_share_no_time` expects 4 rollbacks for 90,000 readings, not 3 | Only in its count. Three was right until a block began to get an empty ticket when the next free time is over 50 ms ahead. | As strict: the count is still exact, and the 270,002 times must still differ. The count changed in a commit about something else. The extra rollback was traced by reading, not by a run. A second ticket has 100,000 microseconds, so only an empty one can be outrun, and that needs a claimed span or a floor. No block claims a span, but **its replay does**: `step/block.rs` calls `now()` for each reading before it takes the receipt's, so the replay outruns its own ticket by 90 ms, and a later block's turn can fall in those. So a wide block costs its place the time twice, which no answer needs. A floor is the other candidate, since `Clock::observe` takes a ticket that is over 100 ms ahead for a clock that was put back. |
+| Two tests of floats in `sessions.rs`, and `changed_floats:fee-control`, now write `$1::numeric` | No. Each expected the exact sum, which is the right one. | Weaker, since the product is: [1220](1220-a-float-is-a-float8.md) gave up `total + $1` to get `3.0 * $1` back. The expected values are the same, and the form that was lost is in `changed_floats:rounded-by-a-fee`, which is expected to fail, and in the known issues. `where one = $1` still has no cast. A new test holds 17 other forms to what a `float8` gives. They were read, not run. |
+| `a_revocation_is_not_confirmed_while_only_a_part_of_the_metadata_group_has_it` | Yes. It required the wait that [KB22](../bugs/KB22-tokens-waited-for-a-lost-zone.md) is about, where the promise needs only that nothing is confirmed. | As strict. It fails on exit 0, and if the message claims that the token is revoked, and it now checks the three names. Each later try must exit 1 too. One thing differs: the first command's own change need no longer reach n4, since a repeat may bring it. It was read, not run. |
+| The block in `attempts.rs` that holds 150 MB reads the time four times, not six | No. Release 0.4 ran that block once, and the test saw a cost of the fix of [PY2](../bugs/PY2-rows-keyed-by-the-time-overwrite-each-other.md). | As strict about memory and replay: the sizes, sleeps and assertions are the same, each of the three rounds still reads a clock, and each clock is read twice. But the workload was changed to fit the product. The second run is in the changelog, and `readings.rs` counts it. With a first ticket of 64 microseconds, the old test should hold again. It was read, not run. |

@@ -469,3 +469,4 @@
 | [1212](1212-the-limits-at-ten-times.md) | The limits, tried at ten times their size |
 | [1250](1250-names-that-keep-their-class.md) | Names that keep their class |
 | [1240](1240-arbiters.md) | Arbiters end an exclusion whose ally is dead |
+| [1270](1270-a-build-knows-its-clusters-format.md) | A build knows its cluster's format |

@@ -9,6 +9,7 @@ import subprocess
 import sys
 import threading
 import time
+import zipfile
 
 import pytest
 from support import ROOT, command
@@ -449,6 +450,14 @@ def main():
     (tmp_path / "lib/rates.py").write_text("RATE = 7")
     with pytest.raises(api.Invalid, match="added to `sys.path`"):
         cluster.run(tmp_path / "job/main.py")
+
+
+def test_a_module_in_a_zip_file_added_to_the_path_is_not_missed(cluster, tmp_path):
+    with zipfile.ZipFile(tmp_path / "vendor.zip", "w") as archive:
+        archive.writestr("lib/rates.py", "RATE = 7")
+    (tmp_path / "main.py").write_text("import sys\nsys.path.insert(0, 'vendor.zip/lib')\nimport rates\ndef main(): pass")
+    with pytest.raises(api.Invalid, match="added to `sys.path`"):
+        cluster.run(tmp_path / "main.py")
 
 
 def test_a_file_that_is_never_imported_need_not_be_text(cluster, tmp_path):

@@ -104,7 +104,7 @@ def builds(chain, monkeypatch):
     commands, run = [], prebuilt._run
     (chain / "table.py").write_text("#" * program.SENT_PACKAGES_BYTES_MAX)
     monkeypatch.setattr(prebuilt, "SETTLED_NANOSECONDS", 0)
-    monkeypatch.setattr(prebuilt, "_run", lambda command: commands.append(command) or run(command))
+    monkeypatch.setattr(prebuilt, "_run", lambda *given: commands.append(given) or run(*given))
     return commands
 
 

@@ -79,10 +79,10 @@ pub fn lacks_main(file: &Path) -> Error {
 /// Builds a program that has a `main`. What its top level prints goes to standard error.
 pub fn build_to_launch(
     file: &Path,
-    imports: &ImportPaths,
+    sources: &Sources,
     budget: &crate::budget::BudgetOptions,
 ) -> Result<Built, Error> {
-    let built = build(&imports.sources(file)?, budget.top_level_budget(), |printed| {
+    let built = build(sources, budget.top_level_budget(), |printed| {
         printed.lines().for_each(crate::output::note);
         Ok(())
     })?;
@@ -106,7 +106,8 @@ pub async fn upload(
     imports: &ImportPaths,
     budget: &crate::budget::BudgetOptions,
 ) -> Result<waypoint_client::Program, Error> {
-    Ok(client.put_program(&build_to_launch(file, imports, budget)?.modules).await?)
+    let sources = imports.sources(file)?.with_older_nodes(client.may_have_older_nodes().await);
+    Ok(client.put_program(&build_to_launch(file, &sources, budget)?.modules).await?)
 }
 
 #[cfg(test)]

@@ -11,6 +11,7 @@ use hyper::Method;
 use tokio::sync::Mutex;
 use waypoint_machine::Module;
 use waypoint_map::NodeId;
+use waypoint_place::VERSION_16;
 
 use crate::api::{Upload, Uploaded};
 use crate::request::{Request, RetryReason};
@@ -30,6 +31,16 @@ struct Inner {
 }
 
 impl Client {
+    /// Whether the cluster may still have nodes of release 0.4, which a build must know. An upgrade that is final stays
+    /// so, and only a map that says otherwise can be too old.
+    pub async fn may_have_older_nodes(&self) -> bool {
+        let says_so = || self.nodes.map_cache().map.cluster_version < VERSION_16;
+        if says_so() {
+            self.refresh_map().await;
+        }
+        says_so()
+    }
+
     /// Uploads a program. Each module must come after the modules that it depends on, so the
     /// prelude is first and the main module is last.
     pub async fn put_program(&self, modules: &[Module]) -> Result<Program> {

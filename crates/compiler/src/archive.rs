@@ -30,6 +30,11 @@ impl Archive {
         Some(Archive { file: file.to_owned(), prefix, paths, zip: zip.into() })
     }
 
+    pub(crate) fn is_same_as(&self, other: &Archive) -> bool {
+        self.prefix == other.prefix
+            && self.file.canonicalize().ok() == other.file.canonicalize().ok()
+    }
+
     pub(crate) fn is_file(&self, path: &str) -> bool {
         self.paths.contains(path)
     }

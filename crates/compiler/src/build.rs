@@ -215,7 +215,10 @@ struct Wanted {
 impl Builder {
     pub fn new(loader: &Loader, budget: Budget) -> Result<Builder, BuildError> {
         loader.bundled.start_imports_of(&loader.main);
-        let machine = Machine::top_level(&PRELUDE, loader.main.unit.clone(), budget)?;
+        let mut machine = Machine::top_level(&PRELUDE, loader.main.unit.clone(), budget)?;
+        if loader.sources.may_meet_older_nodes {
+            machine.expect_older_nodes();
+        }
         Ok(Builder {
             machine,
             added: vec![loader.main.clone()],
@@ -574,8 +577,7 @@ impl Builder {
         {
             self.must_call(loader, "_forget_classes", &[])?;
         }
-        self.note_installed(loader)?;
-        Ok(self.machine.make_attribute_names_plain()?)
+        self.note_installed(loader)
     }
 
     /// An agent cannot look into a directory that it adds to `sys.path`. So the build looks for each module that

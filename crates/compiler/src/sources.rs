@@ -21,6 +21,7 @@ pub struct Sources {
     roots: Vec<Root>,
     /// The files on disk that have been read, and the directories that have been looked into. Copies share it.
     looked_at: Arc<Mutex<BTreeSet<PathBuf>>>,
+    pub(crate) may_meet_older_nodes: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -148,6 +149,7 @@ impl Sources {
             main,
             roots: vec![Root::Directory(directory.to_owned())],
             looked_at: <_>::default(),
+            may_meet_older_nodes: false,
         }
     }
 
@@ -164,6 +166,7 @@ impl Sources {
             main: main.to_owned(),
             roots: directories.map(Root::Memory).collect(),
             looked_at: <_>::default(),
+            may_meet_older_nodes: false,
         }
     }
 
@@ -185,6 +188,12 @@ impl Sources {
             self.roots.push(root);
         }
         self
+    }
+
+    /// Says whether the program's cluster may still have nodes of release 0.4. Its top levels then make nothing that those
+    /// would misread: see [`waypoint_machine::Machine::expect_older_nodes`].
+    pub fn with_older_nodes(self, may_meet_older_nodes: bool) -> Sources {
+        Sources { may_meet_older_nodes, ..self }
     }
 
     /// Until one of these files or directories changes, another build gives the same program.
@@ -221,7 +230,7 @@ impl Sources {
         }
     }
 
-    /// Whether a directory that a program has put in `sys.path` has this module, and is not searched anyway.
+    /// Whether a directory or zip file that a program has put in `sys.path` has this module, and is not searched anyway.
     pub(crate) fn is_also_in(&self, directory: &str, module: &str) -> bool {
         if let Root::Memory(sent) = &self.roots[0]
             && let Some(answer) = sent.search(format!("{directory}/{module}"))
@@ -233,6 +242,15 @@ impl Sources {
             Root::Archive(_) | Root::Memory(_) => None,
         };
         let path = directory.trim_start_matches("./").trim_end_matches('/');
+        if let Root::Directory(own) = &self.roots[0]
+            && let Some(archive) = Archive::at(&own.join(path))
+        {
+            self.look_at(archive.file.clone());
+            let is_it = |root: &Root| matches!(root, Root::Archive(it) if it.is_same_as(&archive));
+            let is_searched = self.roots.iter().any(is_it);
+            let alone = Sources { roots: vec![Root::Archive(archive.into())], ..self.clone() };
+            return !is_searched && alone.locate(module).is_some();
+        }
         let meant = real(&self.roots[0], path);
         let is_searched = meant.is_some() && self.roots.iter().any(|root| real(root, "") == meant);
         !is_searched

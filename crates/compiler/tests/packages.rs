@@ -238,6 +238,31 @@ fn a_module_that_cannot_be_listed_as_in_cpython_is_unsupported() {
 }
 
 #[test]
+#[should_panic(expected = "Unsupported")]
+fn known_issue_every_member_of_a_listed_module_can_be_read() {
+    assert_eq!(
+        printed(
+            "import inspect, json\nprint(('dumps', json.dumps) in inspect.getmembers(json))",
+            &[]
+        ),
+        "True"
+    );
+}
+
+#[test]
+#[should_panic(expected = "Unsupported")]
+fn known_issue_a_keyword_with_its_own_hash_can_name_an_attribute() {
+    let source = "
+import types
+class Folded(str):
+    def __hash__(self): return hash(self.lower())
+    def __eq__(self, other): return self.lower() == other.lower()
+print(types.SimpleNamespace(**{Folded('rate'): 5}).rate)
+";
+    assert_eq!(printed(source, &[]), "5");
+}
+
+#[test]
 fn what_an_installer_leaves_is_not_overlooked() {
     let optional = "try: import house_rules\nexcept ImportError: print('absent')";
     let finder: &[u8] = b"import finder";
@@ -298,6 +323,28 @@ fn a_zip_file_is_searched_as_a_directory_is() {
 }
 
 #[test]
+fn a_zip_file_that_the_program_adds_does_not_count_as_missing() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = |name: &str| folder.path().join(name);
+    let mut zip = zip::ZipWriter::new(std::fs::File::create(path("vendor.zip")).unwrap());
+    for name in ["vat/__init__.py", "lib/fees.py"] {
+        zip.start_file(name, zip::write::SimpleFileOptions::default()).unwrap();
+    }
+    zip.finish().unwrap();
+    let outcome = |entry: &str, module: &str, searched: &[&str]| {
+        let source = format!("import sys\nsys.path.insert(0, '{entry}')\nimport {module}");
+        std::fs::write(path("main.py"), source).unwrap();
+        let sources =
+            Sources::at(path("main.py")).with_import_paths(searched.iter().map(|it| path(it)));
+        build(&sources, Budget::default()).map_or_else(|it| it.to_string(), |_| "imported".into())
+    };
+    assert!(outcome("vendor.zip", "vat", &[]).contains("Unsupported"));
+    assert!(outcome("./vendor.zip/lib/", "fees", &["vendor.zip"]).contains("Unsupported"));
+    assert!(outcome("vendor.zip", "fees", &[]).contains("ModuleNotFoundError"));
+    assert_eq!(outcome("vendor.zip", "vat", &["vendor.zip"]), "imported");
+}
+
+#[test]
 fn a_program_knows_its_hash_without_the_data_that_an_earlier_release_left_out() {
     let link = |package: &[(&str, &str)], is_own: bool| {
         let directory = |files: Vec<(&str, &str)>| {
@@ -344,4 +391,20 @@ fn known_issue_a_program_knows_its_hash_without_the_modules_that_an_earlier_rele
         now.source_and_data_hash() == earlier || now.hashes_with_less_data().contains(&earlier),
         "no hash is the same"
     );
+}
+
+#[test]
+fn only_keywords_are_made_plain_for_older_nodes() {
+    let source = "
+class Name(str): pass
+class Row:
+    def __init__(self, **fields): self.__dict__.update(fields)
+given, assigned = Row(**{Name('rate'): 5}), Row()
+assigned.__dict__ = {Name('rate'): 5}
+print([type(*vars(row)).__name__ for row in (given, assigned)])
+";
+    for (has_older_nodes, classes) in [(true, "['str', 'Name']\n"), (false, "['Name', 'Name']\n")] {
+        let sources = Sources::single("main.py", source).with_older_nodes(has_older_nodes);
+        assert_eq!(build(&sources, Budget::default()).unwrap().output, classes);
+    }
 }

@@ -17,7 +17,6 @@ use waypoint_machine::{Budget, Machine, Output, Stop};
 /// does without it for a program whose prelude has none.
 const OPTIONAL_PRELUDE_NAMES: &[&str] = &[
     "_LOST_PAYLOAD",
-    "_names_made_plain",
     "_Cancelled",
     "_Lent",
     "_MARKS_EVERY_CLEANUP",

@@ -47,6 +47,8 @@ pub struct Machine {
     pub(crate) pages: Option<Box<crate::agent::Pages>>,
     pub(crate) hosts_word: crate::agent::HostsWord,
     pub(crate) may_meet_older_nodes: bool,
+    /// For the call that is being made, the keywords with a `__hash__` of their own, and what that gave.
+    pub(crate) keyword_hashes: Vec<(Value, i64)>,
 }
 
 /// What the machine has produced for a reader. The host takes it away at each stop.
@@ -95,6 +97,7 @@ impl Machine {
             pages: None,
             hosts_word: Default::default(),
             may_meet_older_nodes: false,
+            keyword_hashes: Vec::new(),
         }
     }
 

@@ -56,8 +56,6 @@ pub struct Program {
     pub(crate) unmarked_cleanups: OnceLock<Box<[crate::agent::CleanupLines]>>,
     /// Likewise, the functions that only its cleanups lead to.
     pub(crate) only_for_cleanups: OnceLock<std::collections::BTreeSet<RoutineId>>,
-    /// The first agent that asks for a `__dict__` lists them.
-    pub(crate) names_made_plain: OnceLock<crate::interpreter::NamesByTable>,
     /// Whether any generator of the program's has [`Code::cleanups`].
     pub(crate) has_cleanups: bool,
     /// Whether its own code, or a package's, can get a `memoryview`.

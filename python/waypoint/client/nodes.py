@@ -46,6 +46,8 @@ PROBE_DOUBLINGS_MAX = 3
 PROBES_MAX = 64
 # No node of release 0.3 takes part in a cluster with this format.
 VERSION_15 = 15
+# A cluster with this format has no node of release 0.4.
+VERSION_16 = 16
 
 
 @dataclass(frozen=True)
@@ -140,7 +142,7 @@ class Nodes:
         self.decimals = decimals
         self.timeout = timeout
         self.reported_at = float("-inf")
-        self.builds: dict[bytes, dict[Node, Any]] = {}
+        self.builds: dict[tuple[bytes, int], dict[Node, Any]] = {}
         """What nodes have answered to the latest programs, by a digest of the request."""
         self._directory = directory
         self._pool = _Pool()

@@ -41,6 +41,7 @@ def build(
     beside: Path | None,
     import_paths: Sequence[Path],
     limits: Mapping[str, object],
+    has_older_nodes: bool,
 ) -> bytes | None:
     """The body of an upload of the built program, or `None` if it cannot be built here."""
     # That package imports this one.
@@ -51,13 +52,13 @@ def build(
     options += [f"{flag}={limits[name]}" for name, flag in FLAGS.items() if limits.get(name)]
     with suppress(NoBinary, OSError, ValueError):
         command = [str(find_binary()), "check", "--print-built", *options]
-        key = (main, beside, *files.items(), *command)
+        key = (main, beside, has_older_nodes, *files.items(), *command)
         kept = _builds.get(key)
         if kept and all(_changed_at(path) == at for path, at in kept.changed_at.items()):
             return kept.body
         began = time.time_ns()
         with _directory_with(files, beside) as directory:
-            body, looked_at = _run([*command, "--", str(directory / main)])
+            body, looked_at = _run([*command, "--", str(directory / main)], has_older_nodes)
         if beside is None:
             looked_at = [path for path in looked_at if not Path(path).is_relative_to(directory)]
         changed_at = {path: _changed_at(path) for path in [command[0], *looked_at]}
@@ -91,9 +92,10 @@ def _directory_with(files: Mapping[str, str], beside: Path | None) -> Iterator[P
         yield Path(scratch)
 
 
-def _run(command: list[str]) -> tuple[bytes, list[str]]:
+def _run(command: list[str], has_older_nodes: bool) -> tuple[bytes, list[str]]:
     # The client's own directories are all among the options.
     env = {name: value for name, value in os.environ.items() if name != "VIRTUAL_ENV"}
+    env["WAYPOINT_FOR_OLDER_NODES"] = json.dumps(has_older_nodes)
     done = subprocess.run(
         command, env=env, stdin=subprocess.DEVNULL, capture_output=True, check=False
     )

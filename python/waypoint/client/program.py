@@ -19,7 +19,7 @@ import sys
 import threading
 import tokenize
 from collections import deque
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
@@ -30,7 +30,7 @@ from . import prebuilt
 from .directory import Node
 from .errors import Invalid, Silent
 from .forks import keep_from_children
-from .nodes import Nodes, Request
+from .nodes import VERSION_16, Nodes, Request
 from .route import Route
 from .trees import Archive, Folder
 from .values import BODY_BYTES_MAX, NAME_BYTES_MAX, dump
@@ -164,8 +164,8 @@ class Program:
         self._import_paths = [_Directory(path) for path in _installed()]
         self._searches: dict[str, bool] = {}
         self._has_recalled = False
-        # By its limits: the program as it was built here, or `None` if nodes must build it.
-        self._prebuilt: dict[bytes, bytes | None] = {}
+        # By its limits, and whether it is for older nodes: the program as it was built here, or `None` if nodes must build it.
+        self._prebuilt: dict[tuple[bytes, bool], bytes | None] = {}
 
     @classmethod
     def from_source(cls, source: str, name: str = "agent.py") -> "Program":
@@ -219,16 +219,18 @@ class Program:
                     self._answer(incomplete)
             self._has_recalled = True
 
-    def _request(self, limits: Mapping[str, object]) -> Request:
+    def _request(self, limits: Mapping[str, object], has_older_nodes: Callable[[], bool]) -> Request:
         is_large = sum(each.size() for each in self._import_paths) > SENT_PACKAGES_BYTES_MAX
         is_large |= sum(each.size() for each in self._directories()) > BODY_BYTES_MAX // 2
-        if is_large and dump(limits) not in self._prebuilt:
-            beside = self._beside.path if self._beside else None
-            paths = [each.path for each in self._import_paths]
-            built = prebuilt.build(self.main, self.files, beside, paths, limits)
-            self._prebuilt.setdefault(dump(limits), built)
-        if built := self._prebuilt.get(dump(limits)):
-            return Request("POST", "/v1/programs", built)
+        if is_large or self._prebuilt:
+            key = (dump(limits), has_older_nodes())
+            if is_large and key not in self._prebuilt:
+                beside = self._beside.path if self._beside else None
+                paths = [each.path for each in self._import_paths]
+                built = prebuilt.build(self.main, self.files, beside, paths, limits, key[1])
+                self._prebuilt.setdefault(key, built)
+            if built := self._prebuilt.get(key):
+                return Request("POST", "/v1/programs", built)
         if len(body := self._body(limits)) > BODY_BYTES_MAX:
             for directory in self._directories():
                 directory.stop_guessing()
@@ -262,16 +264,17 @@ class Program:
             self._searches[search] = self._is_also_in(directory_name, module)
 
     def _is_also_in(self, entry: str, module: str) -> bool:
-        """Whether a directory in `sys.path` has the module, and is not searched anyway."""
+        """Whether a directory or zip file in `sys.path` has the module, and is not searched anyway."""
         searched = [each.path for each in self._directories()]
         directory = os.path.join(self._beside.path if self._beside else "", entry)
         with suppress(OSError, ValueError):
             if os.path.realpath(directory) not in map(os.path.realpath, searched):
-                names = os.listdir(directory)
+                tree = Archive.at(Path(directory)) or Folder(Path(directory))
+                names = set(tree.paths_in(""))
                 return (
-                    f"{module}.py" in names
+                    not names.isdisjoint([f"{module}.py", f"{module}.pyc"])
                     or any(name.startswith(f"{module}.") and name.endswith(".so") for name in names)
-                    or bool(os.listdir(os.path.join(directory, module)))
+                    or any(tree.paths_in(f"{module}/"))
                 )
         return False
 
@@ -326,9 +329,10 @@ class Upload:
         self._route = Route(
             nodes, first_timeout=BUILD_TIMEOUT_SECONDS, timeout_max=BUILD_TIMEOUT_SECONDS
         )
+        self._format: int | None = None
         program._recall()
         while True:
-            request = program._request(limits)
+            request = program._request(limits, self._has_older_nodes)
             answers = self._answers_to(request)
             known = [each for each in list(answers.items()) if each[0] in nodes.map_cache.nodes]
             try:
@@ -337,7 +341,7 @@ class Upload:
                 if request.path != "/v1/programs":
                     raise
                 # The binary may be of a later release than the node.
-                program._prebuilt[dump(limits)] = None
+                program._prebuilt[dump(limits), self._has_older_nodes()] = None
                 continue
             answers[node] = uploaded
             if "wanted" not in uploaded:
@@ -368,8 +372,17 @@ class Upload:
         finally:
             turn.release()
 
+    def _has_older_nodes(self) -> bool:
+        """Whether the cluster may have nodes of release 0.4, which a build must know. Only a map that says so can be too old."""
+        if self._format is None:
+            nodes = self._route.nodes
+            if nodes.map_cache.cluster_version < VERSION_16:
+                nodes.adopt(Route(nodes).call(Request("GET", "/v1/map")))
+            self._format = nodes.map_cache.cluster_version
+        return self._format < VERSION_16
+
     def _send(self, node: Node) -> Any:
-        request = self._program._request(self._limits)
+        request = self._program._request(self._limits, self._has_older_nodes)
         answers = self._answers_to(request)
         if (answer := answers.get(node)) is None:
             with self._route.nodes.send(node, request, self._route.timeout(request)) as response:
@@ -377,12 +390,13 @@ class Upload:
         return answer
 
     def _answers_to(self, request: Request) -> dict[Node, Any]:
-        """A build depends only on its request, so a node need not do the same one again."""
+        """A build depends only on its request and the cluster's format, so a node need not do the same one again."""
         builds = self._route.nodes.builds
         if len(builds) > BUILDS_REMEMBERED_MAX:
             builds.clear()
-        return builds.setdefault(hashlib.sha256(request.body).digest(), {})
+        key = hashlib.sha256(request.body).digest(), self._route.nodes.map_cache.cluster_version
+        return builds.setdefault(key, {})
 
     def note_unknown_at(self, node: Node) -> None:
-        self._answers_to(self._program._request(self._limits)).pop(node, None)
+        self._answers_to(self._program._request(self._limits, self._has_older_nodes)).pop(node, None)
         self._names.pop(node, None)

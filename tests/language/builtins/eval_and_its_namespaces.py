@@ -30,3 +30,9 @@ for given in {"__builtins__": {"len": lambda it: 1}}, {}:
 own = {}
 exec('"What it does."\nx = 1', {}, own)
 print(own)
+
+renewed = {}
+for text in "def outer(): return lambda: len('ab')", "inner = outer()":
+    renewed["__builtins__"] = {"len": len}
+    exec(text, renewed)
+print(renewed["inner"](), renewed["outer"]()())

@@ -12,3 +12,6 @@ print([name in vars(builtins) for name in ("KeyError", "None", "_import", "__imp
 for module in math, itertools:
     print([name for name in dir(module) if name != "__file__"])
     print(sorted(name for name, it in vars(module).items() if name[0] != "_" and callable(it)))
+import inspect
+print([name for name, _ in inspect.getmembers(itertools, callable)])
+print([name for name, it in inspect.getmembers(builtins, inspect.isclass) if issubclass(it, LookupError)])

@@ -7,6 +7,7 @@ import dataclasses
 import decimal
 import gc
 import hmac
+import json.encoder
 import math
 import os
 import pickle
@@ -34,3 +35,10 @@ class Row:
 
 
 print([getattr(Row, name).__code__.co_filename for name in ("__init__", "__eq__", "__lt__", "__setattr__")])
+
+
+class Text(str):
+    in_python, in_c = json.encoder.py_encode_basestring, json.encoder.encode_basestring_ascii
+
+
+print(Text("a").in_python(), Text("a").in_c("b"))

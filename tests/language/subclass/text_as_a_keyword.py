@@ -47,3 +47,24 @@ for holder in Row(), lambda: None:
     for name, value in changes.items():
         setattr(holder, name, value)
     print(holder.units, holder.units_in_the_depot, vars(holder))
+
+
+class Folded(str):
+    def __hash__(self):
+        return hash(self.lower())
+
+    def __eq__(self, other):
+        return self.lower() == other.lower()
+
+
+class Wrapper:
+    def __new__(cls, **fields):
+        return label(**fields)
+
+
+headers = {"first": 0, Folded("Accept"): 1, "plain": 2, Folded("Content-Length"): 3}
+for make in label, dict, Wrapper, functools.partial(label, first=1), collections.OrderedDict, collections.Counter:
+    made = make(**headers)
+    print([type(name).__name__ for name in made], made["accept"], made[Folded("CONTENT-LENGTH")], "Accept" in made)
+print(dict({"accept": 0}, **headers), dict(iter([("accept", 0)]), **headers), dict(headers, accept=5))
+print((lambda Accept, **rest: (Accept, rest))(**headers))

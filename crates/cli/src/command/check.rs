@@ -18,6 +18,9 @@ pub struct Check {
     /// Print the built program, for python/waypoint/client/prebuilt.py
     #[arg(long, hide = true)]
     print_built: bool,
+    /// With --print-built: the cluster may have nodes of release 0.4. That release ignores the variable, and would refuse the option
+    #[arg(long, hide = true, env = "WAYPOINT_FOR_OLDER_NODES")]
+    for_older_nodes: bool,
 }
 
 impl Check {
@@ -28,7 +31,7 @@ impl Check {
         let note = |text: String| text.lines().for_each(crate::output::note);
         let checked = waypoint_compiler::check(&self.imports.sources(&self.file)?);
         checked.iter().flatten().for_each(|warnings| note(warnings.to_string()));
-        build_to_launch(&self.file, &self.imports, &self.budget)?;
+        build_to_launch(&self.file, &self.imports.sources(&self.file)?, &self.budget)?;
         // The build did not meet this mistake, so it is in a function, and `launch` would go on.
         if let Err(mistake) = checked {
             note(mistake.to_string());
@@ -38,7 +41,7 @@ impl Check {
 
     /// Prints a line of JSON, and then the bytes of each module.
     fn print_built(&self) -> Result<(), Error> {
-        let sources = self.imports.sources(&self.file)?;
+        let sources = self.imports.sources(&self.file)?.with_older_nodes(self.for_older_nodes);
         let (modules, problem) =
             match waypoint_compiler::build(&sources, self.budget.top_level_budget()) {
                 Ok(built) => (built.modules, None),

@@ -95,8 +95,16 @@ impl Printer {
 impl Run {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         let printer = Printer::default();
+        // A script with no `main` needs no cluster, so one that cannot be opened is reported only later.
+        let has_older_nodes = named.directory().is_some_and(|directory| {
+            let asked = connection::block_on(async {
+                let client = connection::connect_as(directory, named.token()?).await?;
+                Ok::<_, Error>(client.may_have_older_nodes().await)
+            });
+            asked.unwrap_or(false)
+        });
         let built = program::build(
-            &self.imports.sources(&self.file)?,
+            &self.imports.sources(&self.file)?.with_older_nodes(has_older_nodes),
             self.budget.top_level_budget(),
             |text| printer.print(text),
         )?;

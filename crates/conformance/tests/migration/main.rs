@@ -21,6 +21,7 @@ use waypoint_machine::{Answer, Budget, Ending, Machine, Migration, Program, Requ
 
 /// What follows a line `# parts.py` is a second file, and what follows `# installed.py` is an installed package.
 /// After those, `# rules/factor` begins a data file. `by_2` and `by_3` are there to be imported.
+/// A comment `# for older nodes` builds it as before `upgrade finalize`.
 fn build(file: &str, source: &str) -> Arc<Program> {
     let (source, factor) = source.split_once("# rules/factor\n").unwrap_or((source, ""));
     let (source, installed) = source.split_once("# installed.py\n").unwrap_or((source, ""));
@@ -40,7 +41,8 @@ fn build(file: &str, source: &str) -> Arc<Program> {
         ("by_2.py", "def times(x): return x * 2"),
         ("by_3.py", "def times(x): return x * 3"),
     ]);
-    let sources = Sources::sent(file, own, &[directory(&[("installed.py", installed)])]);
+    let sources = Sources::sent(file, own, &[directory(&[("installed.py", installed)])])
+        .with_older_nodes(main.contains("# for older nodes"));
     let built = waypoint_compiler::build(&sources, Budget::default());
     Arc::new(
         Program::link(&built.unwrap_or_else(|error| panic!("{error}\n{source}")).modules).unwrap(),

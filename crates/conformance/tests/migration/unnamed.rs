@@ -261,3 +261,9 @@ fn a_logger_is_known_by_its_name_under_any_main_file() {
     let top = "import logging\nlogging.getLogger(__name__).getChild('k').setLevel(20)";
     accepts("2", &program(top, "sleep(0); return «1¦2»"));
 }
+
+#[test]
+fn a_top_levels_keywords_may_have_gained_their_classes_since_the_upgrade() {
+    let top = "import enum, types\n# «for older nodes¦final»\nclass Field(enum.StrEnum): RATE = 'rate'\nROW = types.SimpleNamespace(**{Field.RATE: 5})";
+    accepts("10", &program(top, "rate = ROW.rate; sleep(0); return rate + ROW.rate"));
+}

@@ -190,8 +190,7 @@ impl Machine {
         match inherited {
             Some(attribute) => self.bind(attribute, Some(object), instance.class),
             None if name == "__dict__" && self.has_open_attributes(instance.class)? => {
-                let dict = self.heap.instance_dict_or_new(&instance)?;
-                self.restore_names(dict, dict).map(Found::Value)
+                self.heap.instance_dict_or_new(&instance).map(Found::Value)
             }
             None if name == "__weakref__" && instance.class.as_object().is_some() => {
                 // A package comes to it only by reading every attribute that `dir` lists.

@@ -6,7 +6,7 @@ use super::Flow;
 use super::price::{NATIVE_CALL_FUEL, SPREAD_ARGUMENTS_PER_FUEL};
 use crate::bytecode::Op;
 use crate::error::{Result, fault, raise, type_error, unsupported};
-use crate::heap::{Heap, Object, View};
+use crate::heap::{Demand, Heap, Object, View};
 use crate::library::{self, Args, NativeId, NativeKind};
 use crate::machine::Machine;
 use crate::stack::Role;
@@ -89,7 +89,7 @@ impl Machine {
     fn gather(&mut self, op: Op) -> Result<Call> {
         let operands = self.top(op.effect().pops as usize);
         let (callee, mut arguments) = (operands[0], &operands[1..]);
-        let mut keywords = Vec::new();
+        let (mut keywords, mut hashes) = (Vec::new(), Vec::new());
         match op {
             Op::CallMethod(_) if arguments[0].is_unbound() => arguments = &arguments[1..],
             Op::CallKeywords(count) => {
@@ -101,7 +101,13 @@ impl Machine {
             }
             Op::CallSpread => {
                 if !arguments[1].is_none() {
-                    keywords.extend(self.heap.dict(arguments[1])?.iter());
+                    let dict = self.heap.dict(arguments[1])?;
+                    keywords.extend(dict.iter());
+                    if dict.has_custom_keys() {
+                        let hashed =
+                            |at: usize| Some((dict.entries()[at].0, dict.custom_hash_at(at)?));
+                        hashes.extend(dict.positions().filter_map(hashed));
+                    }
                 }
                 arguments = self.heap.items(arguments[0])?;
                 self.heap.charge(arguments.len() / SPREAD_ARGUMENTS_PER_FUEL + keywords.len())?;
@@ -112,7 +118,9 @@ impl Machine {
             self.heap.str(name).map_err(|_| type_error("keywords must be strings"))?;
             *name = self.as_key(*name)?;
         }
-        Ok(Call { callee, positional: SmallVec::from_slice(arguments), keywords })
+        let positional = SmallVec::from_slice(arguments);
+        self.keyword_hashes = hashes;
+        Ok(Call { callee, positional, keywords })
     }
 
     pub(super) fn call_native(
@@ -243,10 +251,21 @@ impl Machine {
         self.finish(0, [value])
     }
 
-    pub(super) fn dict_of(&mut self, entries: &[(Value, Value)]) -> Result<Value> {
-        let dict = self.heap.new_dict()?;
-        for (key, value) in entries {
-            self.heap.insert(dict, *key, *value)?;
+    /// The keywords of the call that is being made, or some of them, in their order. They come from one dict, so no two
+    /// are equal, and none needs to be hashed again.
+    pub(crate) fn dict_of(&mut self, entries: &[(Value, Value)]) -> Result<Value> {
+        let (dict, mut hashed) = (self.heap.new_dict()?, self.keyword_hashes.iter());
+        for &(key, value) in entries {
+            match self.heap.insert(dict, key, value) {
+                Err(error) if error.is_custom_key() => {
+                    let hash = match self.heap.python_hash(key, Demand::Any) {
+                        Ok(Some(hash)) => hash,
+                        _ => hashed.find(|it| it.0 == key).ok_or(error)?.1,
+                    };
+                    self.heap.add_located(dict, key, value, hash)?;
+                }
+                inserted => _ = inserted?,
+            }
         }
         Ok(dict)
     }

@@ -128,13 +128,11 @@ pub const NATIVES: &[Native] = &[
         }
     }),
     Native::function("_class_table", |machine, args| {
-        let [class] = args.exactly()?;
-        let table = match class.as_type() {
-            Some(_) => Default::default(),
-            None => machine.heap.dict(class)?.clone(),
+        let table = match args.exactly()? {
+            [class] if class.as_type().is_some() => Default::default(),
+            [class] => machine.heap.dict(class)?.clone(),
         };
-        let table = machine.heap.allocate(Object::Dict(table))?;
-        machine.restore_names(class, table)
+        machine.heap.allocate(Object::Dict(table))
     }),
     Native::function("_slots_of", |machine, args| {
         let instance = machine.heap.instance(args.exactly::<1>()?[0])?;

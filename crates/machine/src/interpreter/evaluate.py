@@ -15,6 +15,8 @@ class _Compiled:
 class _Scope:
     """The globals of such code, and the builtins that it has begun with."""
 
+    later_builtins = ()  # Those that the globals had instead, when this code made a function.
+
     def __init__(self, globals: dict) -> None:
         self.globals, self.builtins = globals, _builtins_among(globals, _Scope)
         # CPython calls a subclass's methods only where a function reads a global.
@@ -162,7 +164,15 @@ def _load_global(scope: _Scope, name: str) -> object:
 
 
 def _builtin_in(scope: _Scope, name: str) -> object:
-    if (builtins := scope.builtins) is _Scope:
+    value = _builtin_among(scope.builtins, name)
+    for later in scope.later_builtins:
+        if _builtin_among(later, name) is not value:
+            _unsupported(f"using `{name}` after `__builtins__` has been replaced by one with another `{name}`")
+    return value
+
+
+def _builtin_among(builtins: object, name: str) -> object:
+    if builtins is _Scope:
         return "builtins" if name == "__name__" else getattr(_find_module("builtins"), name, _EXHAUSTED)
     try:
         return (vars(builtins) if isinstance(builtins, _class_of(_main_module())) else builtins)[name]
@@ -172,7 +182,7 @@ def _builtin_in(scope: _Scope, name: str) -> object:
 
 def _check_builtin(scope: _Scope, name: str) -> None:
     """For `import` and `class`, which CPython carries out by the builtins that `exec` was given."""
-    if scope.builtins is _Scope:
+    if scope.builtins is _Scope and not scope.later_builtins:
         return
     if (found := _builtin_in(scope, name)) is _EXHAUSTED:
         raise (ImportError if name == "__import__" else NameError)(f"{name} not found")
@@ -181,7 +191,9 @@ def _check_builtin(scope: _Scope, name: str) -> None:
 
 
 def _in_module(function, scope):
-    if _builtins_among(scope.globals, scope.builtins) is not scope.builtins:
-        _unsupported("making a function after its `__builtins__` has been replaced")
+    # CPython gives the function the builtins of this moment. It shares its maker's scope here, so a name must be the same in both.
+    builtins = _builtins_among(scope.globals, scope.builtins)
+    if builtins is not scope.builtins and not [it for it in scope.later_builtins if it is builtins]:
+        scope.later_builtins += (builtins,)
     function.__module__ = scope.kind.get(scope.globals, "__name__")
     return function

@@ -53,8 +53,16 @@ def _check_search_path(name, is_found):
         if entry in ("", "."):
             if is_found:
                 return
-        elif isinstance(entry, str) and not _is_missing_directory(entry) and (_find_or_request(question := f"<is {name} in {entry}>") or question not in _absent_modules):
+        elif isinstance(entry, str) and _may_be_in(name, entry):
             _unsupported(f"looking for `{name}` in {entry!r}, which was added to `sys.path`,")
+
+
+def _may_be_in(name: str, entry: str) -> bool:
+    question = f"<is {name} in {entry}>"
+    if _is_missing_directory(entry):
+        # It may be a zip file.
+        return _find_module(question) is not None
+    return _find_or_request(question) is not None or question not in _absent_modules
 
 
 def _is_missing_directory(entry):

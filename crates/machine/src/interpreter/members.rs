@@ -211,10 +211,8 @@ impl Machine {
                 (None, Some(own)) => self.heap.lookup_str(self.heap.dict(own)?, name)?,
                 (found, _) => found,
             };
-            match found {
-                Some(own) if name == "__dict__" => return self.restore_names(own, own).map(Some),
-                Some(_) => return Ok(found),
-                None => {}
+            if found.is_some() {
+                return Ok(found);
             }
         }
         let program = self.heap.program();

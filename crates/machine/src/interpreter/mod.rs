@@ -47,7 +47,6 @@ pub use fast::{
 };
 pub use generator::Resumption;
 pub use parameters::{missing_arguments, too_many_arguments};
-pub(crate) use text_names::NamesByTable;
 pub use unwind::{Unwinding, Unwound};
 
 use self::callback::{ANSWER_SLOTS, QUESTION_SLOTS};

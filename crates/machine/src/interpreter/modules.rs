@@ -93,6 +93,19 @@ const GO_BETWEEN_FRAMES_MAX: usize = 12;
 /// CPython gives these to every module.
 const LOADER_ATTRIBUTES: [&str; 3] = ["__loader__", "__cached__", "__builtins__"];
 
+/// Whether the module lacks this name, but `_listed_value` has CPython's value, or a stand-in that no filter by kind tells from that.
+fn is_only_listed(module: &str, name: &str) -> bool {
+    matches!(
+        (module, name),
+        (_, "__loader__" | "__cached__")
+            | ("itertools", "_grouper" | "_tee" | "_tee_dataobject")
+            | (
+                "builtins",
+                "False" | "None" | "True" | "__debug__" | "copyright" | "credits" | "license"
+            )
+    )
+}
+
 impl Machine {
     /// A top level begins by setting `__name__`.
     pub(crate) fn has_started(&self, module: ModuleId) -> bool {
@@ -179,8 +192,7 @@ impl Machine {
             return Ok(Found::Value(Value::module(inner)));
         }
         // `dir` lists these, so a loop over its names must get past them.
-        if LOADER_ATTRIBUTES.contains(&name)
-            && name != "__builtins__"
+        if is_only_listed(&module.name, name)
             && self.program().is_built_after_0_4()
             && module.origin != Origin::Program
             && crate::cpython::members_of_module(&module.name).split(' ').any(|it| it == name)

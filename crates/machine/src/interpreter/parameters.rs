@@ -3,8 +3,8 @@
 use super::Flow;
 use super::price::NAME_COMPARISONS_PER_FUEL;
 use crate::bytecode::Code;
-use crate::error::{Interrupt, Result, fault, raise, type_error};
-use crate::heap::{Heap, Object, VALUE_BYTES};
+use crate::error::{Cause, Interrupt, Result, fault, raise, type_error};
+use crate::heap::{Demand, Heap, Object, VALUE_BYTES, hash_of_bytes};
 use crate::machine::Machine;
 use crate::stack::{Frame, Role, SLOTS_PER_FUEL};
 use crate::types::Type;
@@ -69,6 +69,9 @@ impl Machine {
             Binding { heap: &self.heap, code, slots: &mut self.stack[base..base + named] };
         let extra_positional = binding.place_positional(positional, callee.defaults)?;
         let extra_keywords = binding.place_keywords(keywords)?;
+        if !self.keyword_hashes.is_empty() {
+            binding.check_none_may_equal_a_name(&extra_keywords, &self.keyword_hashes)?;
+        }
         binding.place_defaults(callee.defaults, callee.keyword_defaults)?;
         let mut next = base + named;
         if parameters.has_star_args {
@@ -125,6 +128,26 @@ impl Binding<'_> {
             }
         }
         Ok(extra)
+    }
+
+    /// A keyword with another text may name a parameter if it has that name's hash. Only its own `__eq__` could tell.
+    fn check_none_may_equal_a_name(
+        &self,
+        extra: &[(Value, Value)],
+        hashes: &[(Value, i64)],
+    ) -> Result<()> {
+        let names =
+            &self.code.locals[self.code.parameters.positional_only as usize..self.slots.len()];
+        let mut hashes = hashes.iter();
+        for (keyword, _) in extra {
+            if self.heap.python_hash(*keyword, Demand::Any).is_err()
+                && let Some((_, hash)) = hashes.find(|it| it.0 == *keyword)
+                && names.iter().any(|name| hash_of_bytes(name.as_bytes()) == *hash)
+            {
+                return Err(Cause::CustomKey.into());
+            }
+        }
+        Ok(())
     }
 
     fn place_defaults(&mut self, defaults: Value, keyword_defaults: Value) -> Result<()> {

@@ -19,7 +19,6 @@ _at_exit = []  # What `atexit` has registered.
 _sorting = None  # While `list.sort` calls the program: the list, this value from before, and whether the list has been emptied.
 _has_lost_a_payload = False  # Whether a NaN with a payload has been unpacked. A float keeps none.
 _LOST_PAYLOAD = (_EXHAUSTED,)  # A parcel ends with a copy of this if it has a NaN that may have lost one.
-_names_made_plain = None  # See `text_names.rs`.
 _finders = []  # This is `sys.meta_path`.
 _Cancelled = _native("Cancelled")  # A host raises it only in a program that has this name.
 

@@ -94,7 +94,7 @@ pub(crate) fn never_binds(module: &str, function: &str) -> bool {
         "asyncio" => "get_running_loop",
         "hashlib" => "pbkdf2_hmac",
         "io" => "text_encoding",
-        "json.encoder" => "py_encode_basestring py_encode_basestring_ascii",
+        "json.encoder" => "encode_basestring encode_basestring_ascii",
         "locale" => "strcoll strxfrm",
         "os" => "cpu_count fspath getcwd getpid putenv readlink register_at_fork",
         "pickle" => "_dump _dumps _load _loads",

@@ -27,6 +27,26 @@ def main():
 }
 
 #[test]
+fn a_key_that_a_top_level_has_put_into_a_dict_keeps_its_class_in_every_format() {
+    let source = "
+class Name(str): pass
+class Row: pass
+assigned, listed, updated = Row(), Row(), Row()
+assigned.__dict__ = ASSIGNED = {Name('rate'): 5}
+LISTED = vars(listed)
+LISTED[Name('rate')] = 5
+vars(updated).update({Name('rate'): 5})
+def main():
+    return [type(*table).__name__ for table in (ASSIGNED, LISTED, vars(updated))]
+";
+    for version in [VERSION_15, VERSION] {
+        let mut world = World::at_version(version);
+        world.launch(Limits::default(), source);
+        assert_eq!(result(&world.finish()), json!(vec!["Name"; 3]));
+    }
+}
+
+#[test]
 fn a_block_is_replayed_as_it_was_rehearsed_although_the_upgrade_is_final_by_then() {
     let mut world = transacting(
         "

@@ -279,8 +279,9 @@ impl World {
         arguments: &'static str,
     ) -> NewLaunch {
         let files = [("test.py".to_owned(), format!("{PREAMBLE}{source}"))];
-        let built =
-            waypoint_compiler::build(&Sources::in_memory("test.py", files), Budget::default());
+        let has_older_nodes = self.around.directory.cluster_version < waypoint_place::VERSION_16;
+        let sources = Sources::in_memory("test.py", files).with_older_nodes(has_older_nodes);
+        let built = waypoint_compiler::build(&sources, Budget::default());
         let mut modules = built.unwrap_or_else(|error| panic!("{error}")).modules;
         if self.builds_without_cancelled {
             modules[0] = crate::unwinding::without_cancelled(&modules[0]);

@@ -15,7 +15,7 @@ use waypoint_api::{
 use waypoint_compiler::{BuildError, Built, SentDirectory, Sources};
 use waypoint_machine::{BUDGET_EXCEEDED, Budget, Manifest, Module, Program, ProgramHash};
 use waypoint_node::{Request, Response};
-use waypoint_place::{PlaceId, unmetered_time};
+use waypoint_place::{PlaceId, VERSION_16, unmetered_time};
 
 use super::body::{Payload, check_count, in_proportion, json, on_a_thread};
 use super::budgets;
@@ -119,7 +119,7 @@ async fn build(
     budget: Budget,
     sources: Sources,
 ) -> Result<Vec<Module>, Problem> {
-    let sources = Arc::new(sources);
+    let sources = Arc::new(sources.with_older_nodes(call.directory().cluster_version < VERSION_16));
     let build_within = |budget| build_within(call, size_bytes, budget, sources.clone());
     let mut built = build_within(Budget::default()).await?;
     let may_need_more = match &built {

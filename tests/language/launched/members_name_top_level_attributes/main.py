@@ -1,4 +1,4 @@
-"""The build keeps such attributes under plain names, and an agent finds their classes again."""
+"""The names of the attributes that a top level has set keep their class, also in a dict that the program holds itself."""
 
 import copy
 import enum
@@ -23,13 +23,16 @@ def tool():
 FIELDS = {Field.RATE: 5}
 ROW, COPIED, SETTINGS = types.SimpleNamespace(**FIELDS), Row(**FIELDS), type("Settings", (), FIELDS)
 setattr(tool, Field.RATE, 5)
+SHARING = Row()
+SHARING.__dict__ = FIELDS
+LISTED = vars(Row(**FIELDS))
 
 
 def main():
     holders = [ROW, copy.copy(COPIED), SETTINGS, tool]
-    before = [str(next(iter(vars(it)))) for it in holders]
+    before = [str(next(iter(it))) for it in [FIELDS, LISTED, *map(vars, holders)]]
     travel("depot-1")
     return before + [it.rate for it in holders]
 
 
-# CPython 3.11 gives: ["Field.RATE","Field.RATE","Field.RATE","Field.RATE",5,5,5,5]
+# CPython 3.11 gives: ["Field.RATE","Field.RATE","Field.RATE","Field.RATE","Field.RATE","Field.RATE",5,5,5,5]

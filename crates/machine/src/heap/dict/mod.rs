@@ -515,18 +515,6 @@ impl Heap {
         Some(())
     }
 
-    /// Puts a string in the place of an equal one, if the table has that.
-    pub fn replace_key(&mut self, table: Value, key: Value) -> Result<()> {
-        self.str(&key)?;
-        let dict = self.dict(table)?;
-        if let Some(position) = self.find(dict, key)?.filter(|at| dict.entries[*at].0 != key) {
-            let dict = self.dict_mut(table)?;
-            dict.entries[position].0 = key;
-            dict.has_complex_keys = true;
-        }
-        Ok(())
-    }
-
     /// `nesting` counts the frozensets inside which this search happens.
     pub(super) fn find_nested(
         &self,

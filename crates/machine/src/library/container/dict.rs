@@ -92,12 +92,11 @@ pub fn update(
     if !machine.heap.copy_into_empty(target, source)?
         && let Some((twin, rest)) = update_natively(machine, target, source)?
     {
-        let named = machine.heap.new_dict()?;
-        insert_all(&mut machine.heap, named, keywords)?;
+        machine.heap.charge(keywords.len())?;
+        let named = machine.dict_of(keywords)?;
         return machine.delegate(twin, &[target, rest, named, result]);
     }
-    insert_all(&mut machine.heap, target, keywords)?;
-    Ok(result)
+    add_keywords(machine, target, keywords, result)
 }
 
 /// If some of the work needs the program, gives the twin that does it and what is left for it.
@@ -136,9 +135,22 @@ fn update_natively(
     Ok(None)
 }
 
-fn insert_all(heap: &mut Heap, target: Value, entries: &[(Value, Value)]) -> Result<()> {
-    heap.charge(entries.len())?;
-    entries.iter().try_for_each(|(key, value)| heap.insert(target, *key, *value).map(drop))
+/// Gives `result`. May delegate.
+fn add_keywords(
+    machine: &mut Machine,
+    target: Value,
+    keywords: &[(Value, Value)],
+    result: Value,
+) -> Result<Value> {
+    machine.heap.charge(keywords.len())?;
+    for (at, &(key, value)) in keywords.iter().enumerate() {
+        if !machine.heap.try_insert(target, key, value)? {
+            let rest = machine.dict_of(&keywords[at..])?;
+            return machine
+                .delegate("_dict_update_from_dict", &[target, rest, Value::NONE, result]);
+        }
+    }
+    Ok(result)
 }
 
 /// A set operator with a view on one side, and any iterable on the other. Asks.
@@ -168,7 +180,7 @@ pub fn view_operator(
 fn dict(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let dict = machine.heap.new_dict()?;
     match *args.positional {
-        [] => insert_all(&mut machine.heap, dict, args.keywords).map(|()| dict),
+        [] => add_keywords(machine, dict, args.keywords, dict),
         [source] => update(machine, dict, source, args.keywords, dict),
         _ => Err(args.error("takes at most one positional argument")),
     }
@@ -176,7 +188,7 @@ fn dict(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn update_method(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     match *args.positional {
-        [dict] => insert_all(&mut machine.heap, dict, args.keywords).map(|()| Value::NONE),
+        [dict] => add_keywords(machine, dict, args.keywords, Value::NONE),
         [dict, source] => update(machine, dict, source, args.keywords, Value::NONE),
         _ => Err(args.error("takes at most one positional argument")),
     }

@@ -52,7 +52,6 @@ fn plain_attributes(heap: &Heap, instance: &Instance) -> Option<Vec<(Value, Valu
     let lacks = |name: &&str| matches!(heap.class_attribute(class, name), Ok(None));
     require(HOOKS.iter().chain(&["__slots__", "__c_slots__", "__class__", "__dict__"]).all(lacks))?;
     require(heap.lookup_bits(heap.dict(heap.known(Known::Reducers)?).ok()?, class).is_none())?;
-    require(heap.program().names_made_plain_in(instance.attributes).is_none())?;
     let entries = plain_entries(heap, heap.dict(instance.attributes).ok()?)?;
     let is_ordinary = |name| heap.exact_str(name).is_some_and(|it| !it.starts_with(b"__"));
     entries.iter().all(|(name, _)| is_ordinary(name)).then_some(())?;

@@ -277,7 +277,7 @@ fn namespace(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let Some(table) = table else { return heap.new_dict() };
     let namespace = heap.allocate(Object::Dict(heap.dict(table)?.clone()))?;
     heap.remove(namespace, const { Value::name("<implicit>") })?;
-    machine.restore_names(table, namespace)
+    Ok(namespace)
 }
 
 /// `identity(value)`: a key that equals only another made from the same object, in place of `id`.
