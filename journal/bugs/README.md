@@ -928,6 +928,14 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [EE6](EE6-a-shared-dict-loses-its-keys-classes.md) | A top-level dict loses the classes of its keys if it is a `__dict__` too |
 | [EE7](EE7-a-deadline-slows-a-contended-row.md) | Transactions with a deadline queue for a row |
 | [EE8](EE8-an-added-zip-file-counts-as-missing.md) | A zip file that the program adds to `sys.path` counts as missing |
+| [EH1](EH1-an-eggs-metadata-is-not-read.md) | An egg's plugins and version count as missing |
+| [EH2](EH2-rules-in-one-namespace-stop.md) | Rules that share a namespace stop if its builtins are set again |
+| [EH3](EH3-timed-transactions-of-many-places-queue.md) | Transactions with a deadline still queue for a row that many places share |
+| [EH4](EH4-a-block-runs-twice-within-its-deadline.md) | A block that reads the time misses a deadline that it used to meet |
+| [EH5](EH5-wide-blocks-share-times.md) | Blocks that read the time over 100,000 times write the same times |
+| [EH6](EH6-indirect-reads-count-no-use.md) | `retry --code` takes changes that are read indirectly |
+| [EH7](EH7-a-new-constant-is-refused.md) | `retry --code` refuses a correction that adds a `Decimal` constant |
+| [EH8](EH8-a-fork-waits-for-an-idle-thread.md) | A fork waits 30 s for an idle thread of a C library |
 | [EL1](EL1-wide-steps-delay-other-owners.md) | One owner's wide steps delayed another's, even once they were killed |
 | [KB12](KB12-an-old-node-parses-a-bare-text.md) | A node of 0.3 takes a bare text in a read for JSON |
 | [TQ8b](TQ8b-an-overdraft-at-other-places.md) | An agent waited for another owner's overdraft at other places |
