@@ -931,3 +931,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 | [EL1](EL1-wide-steps-delay-other-owners.md) | One owner's wide steps delayed another's, even once they were killed |
 | [KB12](KB12-an-old-node-parses-a-bare-text.md) | A node of 0.3 takes a bare text in a read for JSON |
 | [TQ8b](TQ8b-an-overdraft-at-other-places.md) | An agent waited for another owner's overdraft at other places |
+| [EG1](EG1-a-shared-host-passes-for-small.md) | A restart of a large host with several nodes fails an agent |
+| [EG2](EG2-going-back-links-every-version.md) | A node that goes back to release 0.4 is killed for memory |
+| [EG3](EG3-an-old-node-gives-the-place-back.md) | A long step never ends while its only large node runs release 0.4 |
+| [EG4](EG4-busy-versions-are-linked-again.md) | Agents crawl when more versions are busy than stay linked |
+| [EG5](EG5-fewer-large-programs-fit.md) | A node takes fewer large programs than in release 0.4 |
